@@ -1,8 +1,6 @@
 package com.rivanne.gateway.ledger;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.ledger.CredentialsCopy;
 import com.rivanne.cluster.ledger.CredentialsResponse;
@@ -35,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerPoller {
   private static final int MAX_WAIT_MS = 300;
   private static final int RESPONSE_TIMEOUT_TICKS = 5;
-  // The leader has each epoch first, but cannot send the pages of every loop of a large cluster.
-  private static final int MAX_LOOPS_ON_LEADER = 8;
 
   private final EventLoop loop;
   private final ClusterConfig cluster;
@@ -70,9 +66,8 @@ public final class LedgerPoller {
         new SettledEpochRequest(++lastRequestId),
         response -> response instanceof SettledEpochResponse settled && settled.confirmed(),
         response -> {
-          if (countGatewayLoops() > MAX_LOOPS_ON_LEADER) {
-            replicaIndex = loop.getRandom().nextInt(links.length);
-          }
+          // Staying with the leader would put the pages of every gateway on one node.
+          replicaIndex = loop.getRandom().nextInt(links.length);
           callback.accept(((SettledEpochResponse) response).settledEpoch());
         });
   }
@@ -119,10 +114,6 @@ public final class LedgerPoller {
     if (pending != null && ++waitingTicks >= RESPONSE_TIMEOUT_TICKS) {
       selectNextReplica();
     }
-  }
-
-  private int countGatewayLoops() {
-    return cluster.getNodes(Role.GATEWAY).stream().mapToInt(NodeConfig::eventLoopCount).sum();
   }
 
   private void startRequest(

@@ -5,6 +5,7 @@ import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.SealHistory;
 import com.rivanne.settlement.SealQuorum;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,13 +23,16 @@ final class DeltaCollector {
   private final LedgerContext context;
   private final EpochProposer proposer;
   private final List<SealHistory> historiesByShard = new ArrayList<>();
+  // The highest epoch that any replica of each shard has reported.
+  private final long[] reportedEpochs;
   // The unsettled epochs in which some replica has reported fills.
   private final NavigableMap<Long, PendingEpoch> pendingEpochs = new TreeMap<>();
 
   DeltaCollector(LedgerContext context, Ledger ledger, EpochProposer proposer) {
     this.context = context;
     this.proposer = proposer;
-    for (int shard = 0; shard < context.links().getShardCount(); shard++) {
+    reportedEpochs = new long[context.links().getShardCount()];
+    for (int shard = 0; shard < reportedEpochs.length; shard++) {
       historiesByShard.add(new SealHistory(ledger.getSettledEpoch(), ledger.getFillTotals(shard)));
     }
   }
@@ -58,6 +62,7 @@ final class DeltaCollector {
     if (history == null || link.isDeltaOverdue()) {
       return;
     }
+    reportedEpochs[shard] = Math.max(reportedEpochs[shard], history.getSealedEpoch());
     long epoch = getSealedEpoch(shard) + 1;
     FillRange range = history.findRange(shard, epoch);
     if (range != null && range.fillCount() > 0) {
@@ -98,7 +103,13 @@ final class DeltaCollector {
       proposer.closeThrough(entry.getKey(), pending.listRanges(), pending::buildChunks);
     }
     if (sealedEpoch > proposer.getClosedEpoch()) {
-      proposer.closeThrough(sealedEpoch, List.of(), _ -> {});
+      proposer.closeThrough(sealedEpoch, List.of(), List::of);
+    }
+    PendingEpoch next = pendingEpochs.get(sealedEpoch + 1);
+    if (next != null
+        && next.hasAllDeltas()
+        && Arrays.stream(reportedEpochs).allMatch(epoch -> epoch > sealedEpoch)) {
+      next.prepareChunks();
     }
   }
 

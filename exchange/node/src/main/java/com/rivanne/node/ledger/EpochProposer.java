@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Turns complete epochs into log entries on the netting worker, and proposes the entries in order
@@ -20,15 +20,6 @@ final class EpochProposer {
   // discards every fetched delta. One large epoch or a backlog would do that; see
   // journal/decisions/settlement/ledger-scaling.md.
   private static final int MAX_UNAPPLIED_BYTES = 3 << 20;
-
-  // Replicas sync and check a batch while the worker builds the next.
-  private static final int BATCH_CHUNK_COUNT = 16;
-
-  /** Builds the chunks of an epoch, in order. */
-  @FunctionalInterface
-  interface ChunkSource {
-    void buildChunks(Consumer<byte[]> consumer);
-  }
 
   private record Proposal(long index, int byteCount) {}
 
@@ -60,32 +51,22 @@ final class EpochProposer {
    *
    * @param chunks runs on the netting worker, on which all the epoch's deltas are already queued
    */
-  void closeThrough(long epoch, List<FillRange> fillRanges, ChunkSource chunks) {
+  void closeThrough(long epoch, List<FillRange> fillRanges, Supplier<List<byte[]>> chunks) {
     long previousEpoch = closedEpoch;
     closedEpoch = epoch;
     nettingWorker.execute(
         () -> {
           List<byte[]> entries = new ArrayList<>();
-          chunks.buildChunks(
-              rows -> {
-                entries.add(new LedgerEntry.Chunk(epoch, rows).toPayload());
-                if (entries.size() % BATCH_CHUNK_COUNT == 0) {
-                  submitEntries(entries, entries.size() - BATCH_CHUNK_COUNT);
-                }
+          for (byte[] rows : chunks.get()) {
+            entries.add(new LedgerEntry.Chunk(epoch, rows).toPayload());
+          }
+          entries.add(
+              new LedgerEntry.Close(previousEpoch, epoch, entries.size(), fillRanges).toPayload());
+          loop.execute(
+              () -> {
+                payloads.addAll(entries);
+                proposeEntries();
               });
-          int chunkCount = entries.size();
-          entries.add(new LedgerEntry.Close(previousEpoch, epoch, chunkCount, fillRanges).toPayload());
-          submitEntries(entries, chunkCount - chunkCount % BATCH_CHUNK_COUNT);
-        });
-  }
-
-  /** Call on the netting worker. */
-  private void submitEntries(List<byte[]> entries, int startIndex) {
-    List<byte[]> batch = List.copyOf(entries.subList(startIndex, entries.size()));
-    loop.execute(
-        () -> {
-          payloads.addAll(batch);
-          proposeEntries();
         });
   }
 

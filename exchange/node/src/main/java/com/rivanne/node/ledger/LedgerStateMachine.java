@@ -35,7 +35,6 @@ final class LedgerStateMachine implements StateMachine {
   private final NetsService netsService;
   private final Replica replica;
   private final LedgerWorkers workers;
-  private final ApplyDelay applyDelay;
   private final LedgerStore store;
   private final Ledger ledger;
   private final CredentialService credentials;
@@ -53,7 +52,6 @@ final class LedgerStateMachine implements StateMachine {
     this.netsService = netsService;
     this.replica = replica;
     workers = new LedgerWorkers(context.loop(), replica, this::resumeApply);
-    applyDelay = new ApplyDelay(context.loop(), this::resumeApply);
     store = new LedgerStore(retainedFiles, context.config(), workers);
     if (state == null) {
       ledger = new Ledger(this::storeEpoch);
@@ -117,7 +115,7 @@ final class LedgerStateMachine implements StateMachine {
 
   @Override
   public boolean applyEntry(long index, long term, ByteReader payload) {
-    suspended = store.isWriteQueueFull() || applyDelay.delayEntry(replica.isLeader() || netsService.hasWaitingReader());
+    suspended = store.isWriteQueueFull();
     if (suspended) {
       return false;
     }
@@ -226,7 +224,6 @@ final class LedgerStateMachine implements StateMachine {
   @Override
   public void onStop() {
     workers.stop();
-    applyDelay.cancelDelay();
     stopLeader();
     netsService.stopServing();
   }
@@ -246,7 +243,6 @@ final class LedgerStateMachine implements StateMachine {
   private void storeEpoch(SettledEpoch epoch) {
     store.applyCalendar(ledger.getCalendar());
     store.appendEpoch(epoch);
-    applyDelay.onEpochStored(epoch.chunks().size());
   }
 
   private void resumeApply() {

@@ -51,10 +51,6 @@ final class NetsService implements Acceptor {
     sessions.forEach(session -> session.connection.close());
   }
 
-  boolean hasWaitingReader() {
-    return sessions.stream().anyMatch(session -> session.waitingRequest != null);
-  }
-
   void onEpochSettled() {
     sessions.forEach(Session::answerIfReady);
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +19,10 @@ final class PendingEpoch {
   private final Map<Integer, FillRange> rangesByShard = new TreeMap<>();
   private final Map<Integer, DeltaFetch> fetchesByShard = new TreeMap<>();
   private long fillCount;
+  private boolean buildRequested;
   // Used only by the netting worker.
   private final EpochAccumulator accumulator = new EpochAccumulator();
+  private @Nullable List<byte[]> chunks;
 
   PendingEpoch(LedgerContext context, long epoch) {
     this.context = context;
@@ -77,12 +78,30 @@ final class PendingEpoch {
     if (fetchesByShard.containsKey(shard)
         && source.hasDelta(epoch, Objects.requireNonNull(rangesByShard.get(shard)))) {
       fetchesByShard.remove(shard);
-      context.nettingWorker().execute(() -> accumulator.addDelta(shard, nets));
+      buildRequested = false;
+      context
+          .nettingWorker()
+          .execute(
+              () -> {
+                chunks = null;
+                accumulator.addDelta(shard, nets);
+              });
+    }
+  }
+
+  /** Has the worker prepare the result of {@link #buildChunks} for the deltas so far. */
+  void prepareChunks() {
+    if (!buildRequested) {
+      buildRequested = true;
+      context.nettingWorker().execute(this::buildChunks);
     }
   }
 
   /** Call on the netting worker. */
-  void buildChunks(Consumer<byte[]> consumer) {
-    accumulator.buildChunks(context.config().chunkBytes(), shardCount, consumer);
+  List<byte[]> buildChunks() {
+    if (chunks == null) {
+      chunks = accumulator.buildChunks(context.config().chunkBytes(), shardCount);
+    }
+    return chunks;
   }
 }

@@ -30,7 +30,7 @@ class EpochProposerTest {
             loop, Runnable::run, null, null, LedgerConfig.DEFAULT, List.of(), new UUID(0, 1));
     EpochProposer proposer = new EpochProposer(context, createLeader(), 0);
 
-    proposer.closeThrough(1, List.of(), Collections.nCopies(300, new byte[16 << 10])::forEach);
+    proposer.closeThrough(1, List.of(), () -> Collections.nCopies(300, new byte[16 << 10]));
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(countProposedBytes()).isBetween(1, HANDOVER_BACKLOG_BYTES);
 
