@@ -68,6 +68,7 @@ byte cut_epoch;
 byte history_epoch[SHARDS];
 byte reported_fills[MAX_EPOCH + 1];
 byte missing_fills[MAX_EPOCH + 1];
+byte early_fills; /* Of the epoch after each shard's history_epoch, from a single report. */
 byte accumulated_fills[MAX_EPOCH + 1];
 byte closed_epoch;
 bool is_leader_corrupt;
@@ -220,6 +221,19 @@ inline find_agreed_epoch(replica) {
 #define VISIBLE_EPOCH(shard) \
   MAX(sealed_epoch[shard], (HAS_GUARD(committed_reports) -> 0 : proposed_through_epoch[shard]))
 
+/* DeltaCollector.addSingleReport. No replica diverges here, so no range is disputed later. */
+inline add_single_report(shard, last_epoch) {
+  epoch_index = history_epoch[shard] + 1;
+  if
+  :: last_epoch >= epoch_index ->
+     entry_fills = DELTA(shard, epoch_index) & ~early_fills;
+     reported_fills[epoch_index] = reported_fills[epoch_index] | entry_fills;
+     missing_fills[epoch_index] = missing_fills[epoch_index] | entry_fills;
+     early_fills = early_fills | entry_fills
+  :: else
+  fi
+}
+
 /*
  * Sealer.reportSeals, LedgerLeader.onSealReport and SealQuorum, for a replica that has applied the
  * seals through applied_sealed. A delayed report is that of a lagging replica. One that knows a
@@ -239,11 +253,13 @@ inline report_seals(replica, applied_sealed) {
       :: GUARD(new_ranges_only, epoch_index > history_epoch[SHARD_OF(replica)]) ->
          entry_fills = DELTA(SHARD_OF(replica), epoch_index);
          reported_fills[epoch_index] = reported_fills[epoch_index] | entry_fills;
-         missing_fills[epoch_index] = missing_fills[epoch_index] | entry_fills
+         missing_fills[epoch_index] = missing_fills[epoch_index] | (entry_fills & ~early_fills);
+         early_fills = early_fills & ~entry_fills
       :: else
       fi
     }
     history_epoch[SHARD_OF(replica)] = MAX(history_epoch[SHARD_OF(replica)], agreed_epoch);
+    add_single_report(SHARD_OF(replica), applied_sealed);
     cut_epoch = MAX(cut_epoch, agreed_epoch)
   }
 }
@@ -253,7 +269,7 @@ inline close_connection(replica) {
   d_step { reported_epoch[replica] = 0 }
 }
 
-/* DeltaCollector.addRows. */
+/* PendingEpoch.addDelta. */
 inline fold_delta(shard, epoch) {
   missing_fills[epoch] = missing_fills[epoch] & ~FILLS_OF(shard);
   accumulated_fills[epoch] = accumulated_fills[epoch] + DELTA(shard, epoch)
@@ -331,6 +347,7 @@ inline replace_ledger_leader() {
   history_epoch[0] = settled_epoch;
   history_epoch[1] = settled_epoch;
   closed_epoch = settled_epoch;
+  early_fills = 0;
   is_leader_corrupt = false;
   is_staged_term_over = staged_fills != 0
 }
