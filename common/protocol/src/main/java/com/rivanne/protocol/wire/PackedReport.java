@@ -51,16 +51,16 @@ public final class PackedReport {
     ClientOrderId id = report.getClientOrderId();
     int start = writer.reserveBytes(MAX_BYTES);
     byte[] target = writer.getArray();
-    // The widths so far enter at the top of this word, and the next offset is its low half.
+    // The widths are the top three bytes of this word, and the next offset is its low half.
     long state = start + (long) HEAD_BYTES;
-    state = writeInteger(target, state, report.getSequence());
-    state = writeInteger(target, state, report.getEpoch());
-    state = writeInteger(target, state, report.getOrderId());
-    state = writeInteger(target, state, report.getPrice());
-    state = writeInteger(target, state, report.getQuantity());
-    state = writeInteger(target, state, report.getRemainingQuantity());
-    state = writeInteger(target, state, report.getFillSequence());
-    state = writeInteger(target, state, id.getNumber());
+    state = writeInteger(target, state, 0, report.getSequence());
+    state = writeInteger(target, state, 1, report.getEpoch());
+    state = writeInteger(target, state, 2, report.getOrderId());
+    state = writeInteger(target, state, 3, report.getPrice());
+    state = writeInteger(target, state, 4, report.getQuantity());
+    state = writeInteger(target, state, 5, report.getRemainingQuantity());
+    state = writeInteger(target, state, 6, report.getFillSequence());
+    state = writeInteger(target, state, 7, id.getNumber());
     int timeOffset = (int) state + id.getTextLength();
     if (id.getTextLength() > 0) {
       System.arraycopy(id.getTextBytes(), 0, target, (int) state, id.getTextLength());
@@ -170,11 +170,10 @@ public final class PackedReport {
         .setFillSequence(getInteger(6));
   }
 
-  private static long writeInteger(byte[] target, long state, long value) {
+  private static long writeInteger(byte[] target, long state, int index, long value) {
     LittleEndian.putLong(target, (int) state, value);
     long width = (Long.SIZE - 1L - Long.numberOfLeadingZeros(value | 1)) >>> 3;
-    long earlierWidths = state >>> (Integer.SIZE + WIDTH_BITS) << Integer.SIZE;
-    return (width << (Long.SIZE - WIDTH_BITS)) | earlierWidths | ((int) state + width + 1);
+    return state + (width << (Long.SIZE - WIDTH_BITS * (INTEGER_COUNT - index))) + width + 1;
   }
 
   private long getInteger(int index) {
