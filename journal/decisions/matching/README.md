@@ -1,6 +1,7 @@
 # Decisions: order book, shard state and duplicate detection
 
 - [Why a shard with a backlog did not catch up](backlog-recovery.md)
+- [Cache misses of the book, wide books, and the cost of a report](book-cache-misses.md)
 - [What is left in the book and the decoder](book-roofline.md)
 - [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
 - [Final rejections of unlisted firms and instruments](final-rejections.md)
