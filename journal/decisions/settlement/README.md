@@ -6,3 +6,4 @@
 - [The ledger's layout, and statements](ledger-layout.md)
 - [Where scaling stops](ledger-scaling.md)
 - [Where and how fills are netted](netting.md)
+- [Packed rows, and the time from a cut to the gateways](packed-rows.md)
