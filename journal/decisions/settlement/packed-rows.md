@@ -32,6 +32,9 @@ A delta is now ordered by instrument, so the shard needs one counting sort and n
 replicas about what that saves. With the check as a second pass over the unpacked rows it was worse, 63 ns against 33.
 Reading one firm's nets from the files takes 1.4 times as long for a median firm, and nearly 3 times for the largest.
 
+In one run of `scripts/measure-ledger` at 10M fills/s, with five ledger nodes on 16 CPUs of one machine, the ledger fell behind
+after its cold start, caught up at 12M to 14M fills/s, and had a lag of 2 epochs after 20 s.
+
 ## On 32 cores
 
 `open` at 2.5M/s for 15 s, three runs each in turn, with heavy steal. The new build has the packed rows, the new netting,
