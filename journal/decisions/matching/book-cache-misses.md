@@ -3,7 +3,7 @@
 ## Problem
 
 The book and the reports cost about 800 ns a request over three replicas, and the goal was half of that. **It is missed for the book:**
-`open` and `quoting` gained nothing, and a shard with wide books gained 8 to 17%. Reports gained between nothing and half.
+`open` and `quoting` gained nothing, and a shard with wide books gained 8 to 17%. Reports cost about half in two runs of three.
 
 ## Method
 
@@ -73,8 +73,9 @@ no route. The two were not measured apart. These are samples in the cluster at 1
 |---|---|---|---|
 | Before, two runs | 0.44, 0.39 | 0.13, 0.10 | 0.23, 0.21 |
 | After, two runs | 0.39, 0.20 | 0.07, 0.04 | 0.23, 0.10 |
+| With the faster encoding below | 0.22 | 0.05 | 0.09 |
 
-Routing gained in both runs. The runs disagree about the buffer, and we did not find why.
+Routing gained in every run. The first run shows no gain from the buffer, and we did not find why. The later two were at 1.0M/s, and include other changes of the shard.
 
 With warm caches, `PackedReport.writeReport` took 20.8, 22.1 and 22.9 ns. With a fixed position for each width it takes 18.2, 17.2 and 19.9.
 
@@ -82,7 +83,7 @@ With warm caches, `PackedReport.writeReport` took 20.8, 22.1 and 22.9 ns. With a
 
 In one profile, the C1 code of `RequestAdmission.applyRequest` had 3% of the loops' samples. The JVM's log of the next run showed that all three nodes discard the
 order path twice or more in a burst, for up to 0.5 s each time. One cause was the limit check of the counted loop in `PriceLevels.findIndexBelow`, which no longer has a constant
-step; the log was not read again after that. Others remain: `EventLog.isBacklogged`, `DuplicateDetector.findId`, `RequestAdmission.advanceStream`, and a second class of `ReportSink` in `ReportGenerator`.
+step; one later run had no trap there. Others remain: `EventLog.isBacklogged`, `DuplicateDetector.findId`, `RequestAdmission.advanceStream`, and a second class of `ReportSink` in `ReportGenerator`.
 
 ## Not tried
 
