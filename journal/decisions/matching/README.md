@@ -4,6 +4,7 @@
 - [Cache misses of the book, wide books, and the cost of a report](book-cache-misses.md)
 - [What is left in the book and the decoder](book-roofline.md)
 - [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
+- [Ended IDs for each shard, and fewer hashes](ended-ids.md)
 - [Final rejections of unlisted firms and instruments](final-rejections.md)
 - [Admission for each entry, and references to requests in flight](grouped-admission.md)
 - [A search holds only its own stream](held-streams.md)
