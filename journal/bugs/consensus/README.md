@@ -10,3 +10,4 @@
 - [Two processes of one node both completed quorums](two-processes-of-one-node.md)
 - [Two voters and an old disk](two-voters.md)
 - [A wiped voter was `up` without its shard](voter-without-replica.md)
+- [Two processes of one node can both exit](both-processes-exit.md)
