@@ -11,6 +11,7 @@ import com.rivanne.protocol.Reason;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +69,22 @@ class FixDelayedOriginalTest extends FixScenario {
 
     assertMessages(observer.received, "150=0");
     assertThat(listRefusals()).containsExactly(UNKNOWN);
+  }
+
+  @Test
+  void shouldNotRejectLostOrderWhoseRetryHasExecuted() {
+    var observer = logOn("OBSERVER", "RIVANNE", Map.of(7001, "1"));
+    disconnectBuyer();
+    buyer.sendMessage(ORDER);
+    observer.clockError = Duration.ofSeconds(-1);
+    assertAnswers(observer, ORDER, "150=0");
+    closeFirstDay(false);
+
+    buyer.setConnecting(true);
+    runFor(3);
+
+    assertThat(listRefusals()).containsExactly(UNKNOWN);
+    assertThat(buyer.received).noneMatch(message -> getField(message, 150).equals("8"));
   }
 
   private void cancelAllWithJavaClient() {

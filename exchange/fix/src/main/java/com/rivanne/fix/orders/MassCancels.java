@@ -58,7 +58,7 @@ final class MassCancels {
           .addEntry(shard)
           .runInOrder(
               () -> {
-                days.stampRequest(request, date.applyTo(shardRequest), shard);
+                ShardDays.stampRequest(request, date.applyTo(shardRequest));
                 submitter.attemptRequest(shardRequest, callback);
               });
     }

@@ -82,7 +82,7 @@ public final class OrderEntry {
     orders = new OrderRequests(context, submissions, days, tracker, lookup, answers);
     massCancels = new MassCancels(context, submissions, days, answers, sequencer);
     unlistedSymbols = new UnlistedSymbols(client, answers);
-    unlistedFirms = new UnlistedFirms(context, days);
+    unlistedFirms = new UnlistedFirms(context.submitter());
     relay.setGate(tracker);
   }
 

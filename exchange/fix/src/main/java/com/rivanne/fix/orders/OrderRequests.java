@@ -77,7 +77,7 @@ final class OrderRequests {
   private void submitRequest(TrackedRequest tracked, OrderRequest order) {
     FixRequest request = tracked.open.request();
     int shard = tracked.open.order().shard();
-    days.stampRequest(request, order, shard);
+    ShardDays.stampRequest(request, order);
     boolean cancel = order.getAction() == Action.CANCEL;
     ObjLongConsumer<Reason> cancelCallback = cancel ? relay.expectCancel(order) : (_, _) -> {};
     OrderSubmitter.ResultCallback callback =

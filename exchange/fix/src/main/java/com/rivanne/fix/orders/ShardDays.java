@@ -29,17 +29,14 @@ final class ShardDays {
   }
 
   /**
-   * Sets the day of {@code order}, unless the initiator has named it. Call just before it is sent.
+   * Sets the day of {@code order}, unless the initiator has named it.
    */
-  void stampRequest(FixRequest request, OrderRequest order, int shard) {
+  static void stampRequest(FixRequest request, OrderRequest order) {
     if (order.getDaySource() == DaySource.CALLER) {
       return;
     }
-    // An engine's resend keeps TransactTime, which identifies an order or replace. Neither
-    // executes.
-    boolean onlyResolves = request.resent() && !request.isUndatedResend() && order.mayEnterOrder();
     order.setTradingDay(
-        onlyResolves ? getOpenDay(shard) : request.tradingDay(),
+        request.tradingDay(),
         request.isUndatedResend() ? DaySource.SESSION : DaySource.TRANSACT_TIME);
   }
 }

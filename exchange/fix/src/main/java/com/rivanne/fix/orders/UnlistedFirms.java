@@ -1,6 +1,5 @@
 package com.rivanne.fix.orders;
 
-import com.rivanne.client.ClientSession;
 import com.rivanne.fix.message.FixRequest;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -15,14 +14,10 @@ import java.util.function.Consumer;
  * store {@link Reason#UNKNOWN_FIRM}, which outlasts the firm's addition. Loop-owned.
  */
 final class UnlistedFirms {
-  private final ClientSession client;
   private final OrderSubmitter submitter;
-  private final ShardDays days;
 
-  UnlistedFirms(OrderContext context, ShardDays days) {
-    client = context.client();
-    submitter = context.submitter();
-    this.days = days;
+  UnlistedFirms(OrderSubmitter submitter) {
+    this.submitter = submitter;
   }
 
   /** Executes none of {@code shardRequests}, even if their firm has just been added. */
@@ -30,8 +25,7 @@ final class UnlistedFirms {
       FixRequest request, List<OrderRequest> shardRequests, Consumer<Reason> callback) {
     List<Reason> reasons = new ArrayList<>();
     for (OrderRequest shardRequest : shardRequests) {
-      days.stampRequest(
-          request, shardRequest, client.getLogon().referenceData().findShard(shardRequest));
+      ShardDays.stampRequest(request, shardRequest);
       submitter.attemptRequest(
           shardRequest.setResolveOnly(true),
           (reason, _, _) -> {
