@@ -1,7 +1,7 @@
 # Two processes of one node can both exit
 
 **Open.** In [six trials](../../runs/break-boots-and-upgrade.md) with a copy of a node at its own address, both processes exited once,
-and both still ran after 40 s twice. No order was lost. The cause below comes from the logs and the code; no test reproduces it.
+and both still ran after 40 s twice. No order was lost. `DuplicateProcessTest` reproduces the two exits with two groups, as an expected failure.
 
 **Cause of the two exits.** The copy exited in `BootRegistry.recordEcho`, and the original 59 ms later in `BootRegistry.mergeVector`.
 The first is the rule for an unannounced boot whose ID the announced boot has echoed. The second is the rule for a boot that sees a higher announced ID.

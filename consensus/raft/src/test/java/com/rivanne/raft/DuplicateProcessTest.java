@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes run as one node, and each peer is connected to one of them at a time. */
 class DuplicateProcessTest {
@@ -89,6 +90,32 @@ class DuplicateProcessTest {
     group.runUntilStable();
     group.assertConverged();
     assertThat(group.getNode(2).isUp()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Each group decides the exit; see journal/bugs/consensus/both-processes-exit.md")
+  void shouldKeepOneProcessOfANodeThatHostsTwoGroups() {
+    // The duplicate reaches both peers of one group, and contends for one peer of the other.
+    admitDuplicate();
+    TestGroup contendedGroup = TestGroup.startGroup(3);
+    contendedGroup.startDuplicate(2);
+    for (int round = 0; round < 3; round++) {
+      contendedGroup.duplicatePeerIds.flip(1);
+      contendedGroup.getReplica(1).onPeerConnected(2);
+      contendedGroup.runTicks(TestGroup.HEARTBEAT_TICKS);
+    }
+
+    // An exit in one group ends the process in both, and its peers reconnect to the original.
+    if (!contendedGroup.duplicate.isUp()) {
+      group.duplicate.crashProcess();
+      connectToDuplicate();
+      List.of(0, 1).forEach(peerId -> group.getReplica(peerId).onPeerConnected(2));
+    }
+    group.runUntilStable();
+
+    boolean isOriginalUp = group.getNode(2).isUp() && contendedGroup.getNode(2).isUp();
+    boolean isDuplicateUp = group.duplicate.isUp() && contendedGroup.duplicate.isUp();
+    assertThat(List.of(isOriginalUp, isDuplicateUp)).contains(true);
   }
 
   @Test

@@ -28,9 +28,7 @@ final class ShardDays {
     openDays[shard] = Math.max(openDays[shard], day);
   }
 
-  /**
-   * Sets the day of {@code order}, unless the initiator has named it.
-   */
+  /** Sets the day of {@code order}, unless the initiator has named it. */
   static void stampRequest(FixRequest request, OrderRequest order) {
     if (order.getDaySource() == DaySource.CALLER) {
       return;
