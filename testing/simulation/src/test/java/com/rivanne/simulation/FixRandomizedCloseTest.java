@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.fix.venue.SharedLimits;
+import com.rivanne.gateway.limits.GatewayLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -208,13 +209,13 @@ class FixRandomizedCloseTest {
       }
     }
 
-    /** Reconnections without a confirmation make the engine resend more than a window at once. */
+    /** Returns whether the engine's resends and one window can fill the session's queue. */
     private boolean followsLongResend(SentOrder order) {
       long intervalNs = outputDelay.plusMillis(100).toNanos();
       return engine.resendTimesNs.stream()
               .filter(timeNs -> Math.abs(timeNs - order.creationTimeNs) <= intervalNs)
               .count()
-          > WINDOW_SIZE;
+          > GatewayLimits.SMALL.maxSessionRequests() - WINDOW_SIZE;
     }
 
     private List<String> listAnswers(SentOrder order) {
