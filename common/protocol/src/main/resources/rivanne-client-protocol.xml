@@ -2,7 +2,7 @@
 <!-- The protocol between a client and a gateway. docs/protocol.md gives the framing, the code
      tables and the rules of a session. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.rivanne.protocol.sbe"
-                   id="21078" version="1" byteOrder="littleEndian">
+                   id="21078" version="2" byteOrder="littleEndian">
   <types>
     <type name="optionalDay" primitiveType="uint16" presence="optional" nullValue="0"/>
     <type name="optionalTime" primitiveType="int64" presence="optional" nullValue="0"
@@ -77,7 +77,7 @@
     <field name="options" id="13" type="uint8" description="Bits 0-1 self-trade prevention, 2 cancel or mass cancel of one side, 3 an extension follows the texts, 6-7 source of tradingDay"/>
     <field name="tradingDay" id="8" type="uint16"/>
     <field name="attributes" id="9" type="uint8"
-           description="Bits 0-1 action, 2 side, 3 type, 4-5 time in force, 6 post-only, 7 requires predecessor"/>
+           description="Bits 0-1 action, 2 side, 3 type, 4-5 time in force (3 at open, or with the extension's tag 3 at close), 6 post-only, 7 requires predecessor"/>
     <data name="clientOrderText" id="10" type="shortText"/>
     <data name="originalOrderText" id="11" type="shortText"/>
   </sbe:message>
@@ -113,7 +113,7 @@
     <field name="fillSequence" id="8" type="int64"/>
     <field name="firm" id="9" type="int32"/>
     <field name="instrumentId" id="10" type="int32"/>
-    <field name="attributes" id="11" type="uint8" description="Bits 0-2 kind, 3 side, 4 aggressor, 5-7 cancel cause"/>
+    <field name="attributes" id="11" type="uint8" description="Bits 0-2 kind, 3 side, 4 aggressor, 5-7 cancel cause; in a fill, 5 auction"/>
     <field name="time" id="20" type="optionalTime" sinceVersion="1"/>
     <data name="clientOrderText" id="12" type="shortText"/>
   </sbe:message>
@@ -203,7 +203,7 @@
       <field name="price" id="2" type="int64"/>
       <field name="quantity" id="3" type="int64"/>
       <field name="instrumentId" id="4" type="uint16"/>
-      <field name="attributes" id="5" type="uint8" description="Bits 0-3 kind, 4 side"/>
+      <field name="attributes" id="5" type="uint8" description="Bits 0-3 kind, 4 side; in a trade, 5 auction; in a state, 4-5 phase and 6-7 auction type; in a closing price, 4-5 source"/>
       <field name="time" id="6" type="optionalTime" sinceVersion="1" description="Of the event; in a snapshot, of the shard's latest entry"/>
     </group>
   </sbe:message>

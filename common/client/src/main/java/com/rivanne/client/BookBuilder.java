@@ -12,6 +12,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Turns the market events of a {@link ClientSession} into books and trades. Not thread-safe. */
 public final class BookBuilder {
+  private static final MarketDataListener NO_LISTENER = new MarketDataListener() {};
+
   private final Int2ObjectHashMap<DepthBook> booksByInstrument = new Int2ObjectHashMap<>();
   private final BitSet completeBooks = new BitSet();
   private final Map<String, Long> tradeCountsBySymbol = new HashMap<>();
@@ -27,7 +29,7 @@ public final class BookBuilder {
           new Trade(
               symbol,
               event.getSequence(),
-              event.getSide(),
+              event.getAggressorSide(),
               price,
               event.getQuantity(),
               Timestamps.toInstant(event.getTimeUs())));
@@ -62,22 +64,35 @@ public final class BookBuilder {
 
   private void updateBook(DepthBook book, MarketEvent event, MarketDataListener listener) {
     book.setPosition(event.getSequence(), event.getTimeUs());
-    if (event.getKind() == MarketEvent.Kind.STATE) {
-      book.setState(event.getState());
-      if (completeBooks.get(event.getInstrumentId())) {
-        listener.onStateChange(book);
-      }
-      return;
-    }
     if (event.getKind() == MarketEvent.Kind.SNAPSHOT_END) {
       completeBooks.set(event.getInstrumentId());
       listener.onSnapshot(book);
       return;
     }
-    book.setQuantity(event.getSide(), event.getPrice(), event.getQuantity());
-    if (completeBooks.get(event.getInstrumentId())) {
-      BigDecimal price = Prices.toDecimal(event.getPrice());
-      listener.onLevelChange(book, new PriceLevel(event.getSide(), price, event.getQuantity()));
+    MarketDataListener target = completeBooks.get(event.getInstrumentId()) ? listener : NO_LISTENER;
+    switch (event.getKind()) {
+      case STATE -> {
+        book.setState(event.getState());
+        target.onStateChange(book);
+      }
+      case INDICATION_BUY -> book.beginIndication(event.getPrice(), event.getQuantity());
+      case INDICATION_SELL -> {
+        book.completeIndication(event.getPrice(), event.getQuantity());
+        target.onIndication(book);
+      }
+      case OPENING_PRICE -> {
+        book.setOpeningPrice(event.getPrice());
+        target.onOpeningPrice(book);
+      }
+      case CLOSING_PRICE -> {
+        book.setClosingPrice(event.getClosingPrice());
+        target.onClosingPrice(book);
+      }
+      default -> {
+        book.setQuantity(event.getSide(), event.getPrice(), event.getQuantity());
+        BigDecimal price = Prices.toDecimal(event.getPrice());
+        target.onLevelChange(book, new PriceLevel(event.getSide(), price, event.getQuantity()));
+      }
     }
   }
 }

@@ -1,9 +1,13 @@
 package com.rivanne.client;
 
+import com.rivanne.protocol.AuctionIndication;
+import com.rivanne.protocol.ClosingPrice;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.Timestamps;
+import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +24,11 @@ public final class DepthBook {
   private long sequence;
   private long timeUs;
   private TradingState state = TradingState.UNRESTRICTED;
+  private @Nullable AuctionIndication indication;
+  private long indicationBuyPrice;
+  private long indicationBuyQuantity;
+  private long openingPrice = Prices.NONE;
+  private @Nullable ClosingPrice closingPrice;
 
   DepthBook(String instrument) {
     this.instrument = instrument;
@@ -47,13 +56,49 @@ public final class DepthBook {
         .toList();
   }
 
-  /** Returns whether the instrument is halted, and its price band. */
+  /** Returns the instrument's phase and price band. */
   public TradingState getState() {
     return state;
   }
 
+  /** Returns what the running auction would do if it ended now, or null if none is published. */
+  public @Nullable AuctionIndication getIndication() {
+    return indication;
+  }
+
+  /** Returns the price of the day's opening auction, or null if it has none. */
+  public @Nullable BigDecimal getOpeningPrice() {
+    return openingPrice == Prices.NONE ? null : Prices.toDecimal(openingPrice);
+  }
+
+  /** Returns the latest closing price, or null if the instrument has had none. */
+  public @Nullable ClosingPrice getClosingPrice() {
+    return closingPrice;
+  }
+
   void setState(TradingState value) {
     state = value;
+    if (value.phase() != TradingPhase.AUCTION) {
+      indication = null;
+    }
+  }
+
+  void beginIndication(long buyPrice, long buyQuantity) {
+    indicationBuyPrice = buyPrice;
+    indicationBuyQuantity = buyQuantity;
+  }
+
+  void completeIndication(long sellPrice, long sellQuantity) {
+    indication =
+        new AuctionIndication(indicationBuyPrice, indicationBuyQuantity, sellPrice, sellQuantity);
+  }
+
+  void setOpeningPrice(long price) {
+    openingPrice = price;
+  }
+
+  void setClosingPrice(ClosingPrice value) {
+    closingPrice = value;
   }
 
   void setPosition(long changeCount, long changeTimeUs) {

@@ -2,7 +2,10 @@ package com.rivanne.client;
 
 /** Receives market data on the client's thread, which a method must not block. */
 public interface MarketDataListener {
-  /** Delivers an instrument's first book, or one that replaces it after an interruption. */
+  /**
+   * Delivers an instrument's first book, or one that replaces it after an interruption or an
+   * auction.
+   */
   default void onSnapshot(DepthBook book) {}
 
   /** {@code book} has just taken the quantity of {@code level}, which is 0 for a removed level. */
@@ -26,9 +29,15 @@ public interface MarketDataListener {
                 .formatted(firstSequence, lastSequence, instrument));
   }
 
-  /**
-   * The instrument was halted or resumed, or its price band changed: see {@link
-   * DepthBook#getState}.
-   */
+  /** The instrument's phase or price band changed: see {@link DepthBook#getState}. */
   default void onStateChange(DepthBook book) {}
+
+  /** During an auction, {@link DepthBook#getIndication} changed. Levels do not change meanwhile. */
+  default void onIndication(DepthBook book) {}
+
+  /** {@link DepthBook#getOpeningPrice} changed. */
+  default void onOpeningPrice(DepthBook book) {}
+
+  /** {@link DepthBook#getClosingPrice} changed. */
+  default void onClosingPrice(DepthBook book) {}
 }

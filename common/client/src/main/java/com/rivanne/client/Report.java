@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One event of an order. {@link ExecutionReport} documents the fields.
  *
+ * @param auctionFill whether this is a fill of an auction, which has no aggressor
  * @param time null for an event from before cluster version 2
  */
 public record Report(
@@ -30,7 +31,42 @@ public record Report(
     long fillSequence,
     boolean aggressor,
     CancelCause cancelCause,
-    @Nullable Instant time) {
+    @Nullable Instant time,
+    boolean auctionFill) {
+
+  /** Creates any report but a fill of an auction. */
+  public Report(
+      ReportKind kind,
+      long epoch,
+      int firm,
+      String instrument,
+      long orderId,
+      String clientOrderId,
+      Side side,
+      BigDecimal price,
+      long quantity,
+      long remainingQuantity,
+      long fillSequence,
+      boolean aggressor,
+      CancelCause cancelCause,
+      @Nullable Instant time) {
+    this(
+        kind,
+        epoch,
+        firm,
+        instrument,
+        orderId,
+        clientOrderId,
+        side,
+        price,
+        quantity,
+        remainingQuantity,
+        fillSequence,
+        aggressor,
+        cancelCause,
+        time,
+        false);
+  }
 
   public Report withTime(@Nullable Instant value) {
     return new Report(
@@ -47,7 +83,8 @@ public record Report(
         fillSequence,
         aggressor,
         cancelCause,
-        value);
+        value,
+        auctionFill);
   }
 
   static Report copyOf(ExecutionReport source, ReferenceData referenceData) {
@@ -65,6 +102,7 @@ public record Report(
         source.getFillSequence(),
         source.isAggressor(),
         source.getCancelCause(),
-        Timestamps.toInstant(source.getTimeUs()));
+        Timestamps.toInstant(source.getTimeUs()),
+        source.isAuctionFill());
   }
 }

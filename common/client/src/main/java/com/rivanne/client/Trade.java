@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
  * An anonymous trade.
  *
  * @param sequence counts the instrument's trades from 1, as {@link Report#fillSequence} does
+ * @param aggressorSide null for a trade of an auction
  * @param time null for a trade from before cluster version 2
  */
 public record Trade(
     String instrument,
     long sequence,
-    Side aggressorSide,
+    @Nullable Side aggressorSide,
     BigDecimal price,
     long quantity,
     @Nullable Instant time) {}

@@ -10,6 +10,8 @@ public final class ExecutionReport {
   private static final int SIDE_SHIFT = 3;
   private static final int AGGRESSOR = 1 << 4;
   private static final int CANCEL_CAUSE_SHIFT = 5;
+  // A fill has no cancel cause, so this bit is free.
+  private static final int AUCTION = 1 << CANCEL_CAUSE_SHIFT;
   // The ninth cause exceeds three bits. A reader that does not know it sees UNFILLED.
   private static final int PRICE_BAND_BITS =
       (CancelCause.UNFILLED.getCode() << CANCEL_CAUSE_SHIFT) | AGGRESSOR;
@@ -30,6 +32,7 @@ public final class ExecutionReport {
   private long remainingQuantity;
   private long fillSequence;
   private boolean aggressor;
+  private boolean auctionFill;
   private int cancelCauseCode = CancelCause.NONE.getCode();
 
   /** Returns the holder of the order's most recent client order ID. */
@@ -178,6 +181,24 @@ public final class ExecutionReport {
     return this;
   }
 
+  /** Returns whether this is a fill of an auction, in which neither order is the aggressor. */
+  public boolean isAuctionFill() {
+    return auctionFill;
+  }
+
+  public ExecutionReport setAuctionFill(boolean value) {
+    auctionFill = value;
+    return this;
+  }
+
+  /**
+   * Returns true for exactly one of the two reports of each trade: that of the aggressor, or in an
+   * auction that of the buyer.
+   */
+  public boolean isPrimaryFill() {
+    return aggressor || (auctionFill && sideCode == 0);
+  }
+
   public CancelCause getCancelCause() {
     return CancelCause.fromCode(cancelCauseCode);
   }
@@ -187,11 +208,15 @@ public final class ExecutionReport {
     return this;
   }
 
-  /** Packs the kind (bits 0 to 2), side (3), aggressor flag (4) and cancel cause (5 to 7). */
+  /**
+   * Packs the kind (bits 0 to 2), side (3), aggressor flag (4), and the cancel cause (5 to 7) or a
+   * fill's auction flag (5).
+   */
   public int getAttributes() {
     return kindCode
         | (sideCode << SIDE_SHIFT)
         | (aggressor ? AGGRESSOR : 0)
+        | (auctionFill ? AUCTION : 0)
         | (cancelCauseCode == PRICE_BAND_CODE
             ? PRICE_BAND_BITS
             : cancelCauseCode << CANCEL_CAUSE_SHIFT);
@@ -201,7 +226,8 @@ public final class ExecutionReport {
   public ExecutionReport setAttributes(int value) {
     sideCode = (value >> SIDE_SHIFT) & 1;
     aggressor = (value & AGGRESSOR) != 0;
-    cancelCauseCode = value >> CANCEL_CAUSE_SHIFT;
+    auctionFill = (value & (KIND_MASK | AUCTION)) == (FILL_CODE | AUCTION);
+    cancelCauseCode = auctionFill ? 0 : value >> CANCEL_CAUSE_SHIFT;
     if ((value & -AGGRESSOR) == PRICE_BAND_BITS) {
       aggressor = false;
       cancelCauseCode = PRICE_BAND_CODE;
@@ -226,6 +252,7 @@ public final class ExecutionReport {
     remainingQuantity = source.remainingQuantity;
     fillSequence = source.fillSequence;
     aggressor = source.aggressor;
+    auctionFill = source.auctionFill;
     cancelCauseCode = source.cancelCauseCode;
     return this;
   }
@@ -233,7 +260,7 @@ public final class ExecutionReport {
   @Override
   public String toString() {
     return ("%s sequence=%s epoch=%s firm=%s instrument=%s orderId=%s id=%s %s price=%s quantity=%s"
-            + " remaining=%s fillSequence=%s aggressor=%s cancelCause=%s timeUs=%s")
+            + " remaining=%s fillSequence=%s aggressor=%s auctionFill=%s cancelCause=%s timeUs=%s")
         .formatted(
             getKind(),
             sequence,
@@ -248,6 +275,7 @@ public final class ExecutionReport {
             remainingQuantity,
             fillSequence,
             aggressor,
+            auctionFill,
             getCancelCause(),
             timeUs);
   }

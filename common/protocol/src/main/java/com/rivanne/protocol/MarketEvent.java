@@ -2,6 +2,7 @@ package com.rivanne.protocol;
 
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of one encoded market data event. The layout is that of an element of the
@@ -22,13 +23,16 @@ public final class MarketEvent {
   private static final int TIME_OFFSET = 27;
   private static final int KIND_MASK = 0b1111;
   private static final int SIDE_SHIFT = 4;
+  private static final int NO_AGGRESSOR = 1 << 5;
+  private static final int PHASE_MASK = 0b11;
+  private static final int AUCTION_TYPE_SHIFT = 6;
   private static final Kind[] KINDS = Kind.values();
 
   /** The ordinal is the code on the wire, so only append constants. */
   public enum Kind {
     /** The new total quantity at a price; 0 removes the level. */
     LEVEL,
-    /** A trade, whose side is the aggressor's. */
+    /** A trade, whose side is the aggressor's if it has one. */
     TRADE,
     /**
      * The reader discards its book. The quantity is the sequence of the instrument's last trade.
@@ -38,7 +42,17 @@ public final class MarketEvent {
     /** The reader's book is complete. */
     SNAPSHOT_END,
     /** Replaces the instrument's {@link TradingState}, which a snapshot's start has reset. */
-    STATE
+    STATE,
+    /** The buy side of an {@link AuctionIndication}. {@link #INDICATION_SELL} follows at once. */
+    INDICATION_BUY,
+    /** The sell side, which completes the indication. It holds until the auction phase ends. */
+    INDICATION_SELL,
+    /**
+     * The price of the day's opening auction, or {@link Prices#NONE}. A snapshot's start resets it.
+     */
+    OPENING_PRICE,
+    /** The latest {@link ClosingPrice}. A snapshot's start resets it. */
+    CLOSING_PRICE
   }
 
   private byte[] bytes = {};
@@ -75,9 +89,76 @@ public final class MarketEvent {
         state.lowerPrice(),
         state.upperPrice(),
         timeUs);
+    AuctionType auctionType = state.auctionType();
     // The phase replaces the side.
-    int attributesOffset = writer.getLength() - ENCODED_BYTES + ATTRIBUTES_OFFSET;
-    writer.getArray()[attributesOffset] |= (byte) (state.phase().getCode() << SIDE_SHIFT);
+    addAttributes(
+        writer,
+        (state.phase().getCode() << SIDE_SHIFT)
+            | (auctionType == null ? 0 : auctionType.getCode() << AUCTION_TYPE_SHIFT));
+  }
+
+  /** {@code aggressorSide} is null for a trade of an auction. */
+  public static void appendTrade(
+      ByteWriter writer,
+      int instrumentId,
+      long fillSequence,
+      @Nullable Side aggressorSide,
+      long price,
+      long quantity,
+      long timeUs) {
+    Side side = aggressorSide == null ? Side.BUY : aggressorSide;
+    appendTo(writer, Kind.TRADE, instrumentId, fillSequence, side, price, quantity, timeUs);
+    addAttributes(writer, aggressorSide == null ? NO_AGGRESSOR : 0);
+  }
+
+  /** Appends two events, which must stay in one frame. */
+  public static void appendIndication(
+      ByteWriter writer,
+      int instrumentId,
+      long sequence,
+      AuctionIndication indication,
+      long timeUs) {
+    appendTo(
+        writer,
+        Kind.INDICATION_BUY,
+        instrumentId,
+        sequence,
+        Side.BUY,
+        indication.buyPrice(),
+        indication.buyQuantity(),
+        timeUs);
+    appendTo(
+        writer,
+        Kind.INDICATION_SELL,
+        instrumentId,
+        sequence,
+        Side.SELL,
+        indication.sellPrice(),
+        indication.sellQuantity(),
+        timeUs);
+  }
+
+  public static void appendOpeningPrice(
+      ByteWriter writer, int instrumentId, long sequence, long price, long timeUs) {
+    appendTo(writer, Kind.OPENING_PRICE, instrumentId, sequence, Side.BUY, price, 0, timeUs);
+  }
+
+  public static void appendClosingPrice(
+      ByteWriter writer, int instrumentId, long sequence, ClosingPrice closingPrice, long timeUs) {
+    appendTo(
+        writer,
+        Kind.CLOSING_PRICE,
+        instrumentId,
+        sequence,
+        Side.BUY,
+        closingPrice.price(),
+        0,
+        timeUs);
+    addAttributes(writer, closingPrice.source().getCode() << SIDE_SHIFT);
+  }
+
+  private static void addAttributes(ByteWriter writer, int bits) {
+    writer.getArray()[writer.getLength() - ENCODED_BYTES + ATTRIBUTES_OFFSET] |= (byte) bits;
   }
 
   public MarketEvent wrap(byte[] source, int sourceOffset, int byteCount) {
@@ -108,6 +189,11 @@ public final class MarketEvent {
     return Side.fromCode((bytes[offset + ATTRIBUTES_OFFSET] >> SIDE_SHIFT) & 1);
   }
 
+  /** Returns the side of a trade's incoming order, or null for a trade of an auction. */
+  public @Nullable Side getAggressorSide() {
+    return (getAttributes() & NO_AGGRESSOR) == 0 ? getSide() : null;
+  }
+
   /** Returns the price in units of 0.0001. */
   public long getPrice() {
     return LittleEndian.getLong(bytes, offset + PRICE_OFFSET);
@@ -126,7 +212,20 @@ public final class MarketEvent {
 
   /** Returns the content of a {@link Kind#STATE} event. */
   public TradingState getState() {
-    int phaseCode = Byte.toUnsignedInt(bytes[offset + ATTRIBUTES_OFFSET]) >> SIDE_SHIFT;
-    return new TradingState(TradingPhase.fromCode(phaseCode), getPrice(), getQuantity());
+    TradingPhase phase = TradingPhase.fromCode((getAttributes() >> SIDE_SHIFT) & PHASE_MASK);
+    AuctionType auctionType =
+        phase == TradingPhase.AUCTION
+            ? AuctionType.fromCode(getAttributes() >> AUCTION_TYPE_SHIFT)
+            : null;
+    return new TradingState(phase, auctionType, getPrice(), getQuantity());
+  }
+
+  /** Returns the content of a {@link Kind#CLOSING_PRICE} event. */
+  public ClosingPrice getClosingPrice() {
+    return new ClosingPrice(getPrice(), ClosingPriceSource.fromCode(getAttributes() >> SIDE_SHIFT));
+  }
+
+  private int getAttributes() {
+    return Byte.toUnsignedInt(bytes[offset + ATTRIBUTES_OFFSET]);
   }
 }

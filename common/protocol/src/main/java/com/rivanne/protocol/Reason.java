@@ -57,6 +57,12 @@ public enum Reason {
   PRICE_BAND(21, ResultStatus.REJECTED),
   /** The live order with the original client order ID does not have the expected order ID. */
   ORDER_ID_MISMATCH(22, ResultStatus.REJECTED),
+  /** The instrument is in {@link TradingPhase#CLOSED}. */
+  MARKET_CLOSED(23, ResultStatus.REJECTED),
+  /** The instrument's phase does not accept the time in force, or post-only. */
+  NOT_ALLOWED_IN_PHASE(24, ResultStatus.REJECTED),
+  /** A market order in an auction cannot be valued, because there is no reference price. */
+  NO_REFERENCE_PRICE(25, ResultStatus.REJECTED),
 
   /** Settlement trails matching by more than 100 epochs. */
   SETTLEMENT_LAG(64, ResultStatus.BUSY),

@@ -1,5 +1,7 @@
 package com.rivanne.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The side of an order. The ordinal is the code on the wire and on disk, so only append constants.
  */
@@ -25,5 +27,12 @@ public enum Side {
 
   public Side getOpposite() {
     return BY_CODE[ordinal() ^ 1];
+  }
+
+  /**
+   * Returns the label of {@code side}, or null for an absent one, such as an auction's aggressor.
+   */
+  public static @Nullable String getLabelOrNull(@Nullable Side side) {
+    return side == null ? null : side.getLabel();
   }
 }

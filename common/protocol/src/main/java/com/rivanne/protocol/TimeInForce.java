@@ -10,7 +10,11 @@ public enum TimeInForce {
   /** Immediate or cancel: the quantity that cannot trade at once is cancelled. */
   IOC,
   /** Fill or kill: trades in full at once, or not at all. */
-  FOK;
+  FOK,
+  /** Accepted only during an opening auction, whose end cancels the remainder. */
+  AT_OPEN,
+  /** Accepted only during a closing auction, whose end cancels the remainder. */
+  AT_CLOSE;
 
   private static final TimeInForce[] BY_CODE = values();
 

@@ -6,7 +6,10 @@ package com.rivanne.protocol;
  */
 public enum TradingPhase {
   TRADING(Reason.NONE),
-  HALTED(Reason.INSTRUMENT_HALTED);
+  HALTED(Reason.INSTRUMENT_HALTED),
+  CLOSED(Reason.MARKET_CLOSED),
+  /** Orders rest without matching until the auction ends; see {@link AuctionType}. */
+  AUCTION(Reason.NONE);
 
   private static final TradingPhase[] BY_CODE = values();
 

@@ -106,7 +106,7 @@ class FloodIsolationTest {
   }
 
   private static void subscribeToMarketData(TestClient client, long reportSequence) {
-    var request = new SubscribeMarketData(0, reportSequence, BitSet.valueOf(new long[] {1}), true);
+    var request = new SubscribeMarketData(0, reportSequence, BitSet.valueOf(new long[] {1}));
     client.sendFrame(frame -> new MessageEncoder().writeSubscribeMarketData(frame, request));
   }
 

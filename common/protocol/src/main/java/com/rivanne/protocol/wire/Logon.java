@@ -1,5 +1,7 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.sbe.MessageHeaderEncoder;
+
 /**
  * The first message of a connection.
  *
@@ -9,6 +11,7 @@ package com.rivanne.protocol.wire;
  * @param sessionId identifies, within the credential, the owner of cancel-on-disconnect orders
  * @param gracePeriodMs how long the session's orders outlive its last connection, or 0 for always
  * @param historyId the history from which the client has its cursors and its fill epoch, or 0
+ * @param schemaVersion that of the client, which limits the codes that it knows
  */
 public record Logon(
     String token,
@@ -17,7 +20,8 @@ public record Logon(
     long referenceDigest,
     long sessionId,
     int gracePeriodMs,
-    long historyId) {
+    long historyId,
+    int schemaVersion) {
   public static final int MAX_GRACE_PERIOD_MS = 60_000;
 
   public Logon {
@@ -27,6 +31,26 @@ public record Logon(
     }
   }
 
+  /** Creates a logon of the current schema version. */
+  public Logon(
+      String token,
+      long streamId,
+      long highestFillEpoch,
+      long referenceDigest,
+      long sessionId,
+      int gracePeriodMs,
+      long historyId) {
+    this(
+        token,
+        streamId,
+        highestFillEpoch,
+        referenceDigest,
+        sessionId,
+        gracePeriodMs,
+        historyId,
+        MessageHeaderEncoder.SCHEMA_VERSION);
+  }
+
   /** Creates a logon without cancel-on-disconnect, for the initial history. */
   public Logon(String token, long streamId, long highestFillEpoch, long referenceDigest) {
     this(token, streamId, highestFillEpoch, referenceDigest, 0, 0, 0);
@@ -34,7 +58,14 @@ public record Logon(
 
   public Logon withHistoryId(long id) {
     return new Logon(
-        token, streamId, highestFillEpoch, referenceDigest, sessionId, gracePeriodMs, id);
+        token,
+        streamId,
+        highestFillEpoch,
+        referenceDigest,
+        sessionId,
+        gracePeriodMs,
+        id,
+        schemaVersion);
   }
 
   /** Returns whether the logon shows that the client has received data of some history. */
@@ -44,7 +75,14 @@ public record Logon(
 
   public Logon withoutToken() {
     return new Logon(
-        "", streamId, highestFillEpoch, referenceDigest, sessionId, gracePeriodMs, historyId);
+        "",
+        streamId,
+        highestFillEpoch,
+        referenceDigest,
+        sessionId,
+        gracePeriodMs,
+        historyId,
+        schemaVersion);
   }
 
   /** Omits the token, which is a secret. */

@@ -345,7 +345,7 @@ public final class MessageDecoder {
       instrumentIds.set(element.instrumentId());
     }
     long sequence = checkMinimum("reportSequence", decoder.reportSequence(), Subscribe.FROM_NOW);
-    return new SubscribeMarketData(decoder.shard(), sequence, instrumentIds, version > 0);
+    return new SubscribeMarketData(decoder.shard(), sequence, instrumentIds, version);
   }
 
   private Logon decodeLogon() {
@@ -358,7 +358,8 @@ public final class MessageDecoder {
         decoder.referenceDigest(),
         decoder.sessionId(),
         decoder.gracePeriodMs(),
-        version == 0 ? 0 : decoder.historyId());
+        version == 0 ? 0 : decoder.historyId(),
+        version);
   }
 
   private LogonAccepted decodeLogonAccepted(ReferenceDataCache cache, List<Instrument> known) {

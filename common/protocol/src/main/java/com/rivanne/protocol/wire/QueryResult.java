@@ -92,6 +92,11 @@ public record QueryResult(
           instrumentId, orderId, status, reason, filledQuantity, tradingDay, terms, value);
     }
 
+    Match withReason(Reason value) {
+      return new Match(
+          instrumentId, orderId, status, value, filledQuantity, tradingDay, terms, details);
+    }
+
     /** The match must have terms. */
     public Match withTime(long timeUs) {
       OrderTerms old = Objects.requireNonNull(terms);

@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.sbe.MessageHeaderEncoder;
 import java.util.BitSet;
 
 /**
@@ -7,11 +8,11 @@ import java.util.BitSet;
  *
  * @param reportSequence the position after which trades start, or {@link Subscribe#FROM_NOW}
  * @param instrumentIds empty to end the subscription
- * @param acceptsStates false for schema version 0, whose clients know no state events
+ * @param schemaVersion that of the client, which limits the events that it knows
  */
 public record SubscribeMarketData(
-    int shard, long reportSequence, BitSet instrumentIds, boolean acceptsStates) {
+    int shard, long reportSequence, BitSet instrumentIds, int schemaVersion) {
   public SubscribeMarketData(int shard, long reportSequence, BitSet instrumentIds) {
-    this(shard, reportSequence, instrumentIds, true);
+    this(shard, reportSequence, instrumentIds, MessageHeaderEncoder.SCHEMA_VERSION);
   }
 }

@@ -151,7 +151,7 @@ class MessageCodecTest {
     assertThat(HexFormat.of().formatHex(writer.toByteArray()))
         .isEqualToIgnoringWhitespace(
             """
-            3300 0500 5652 0100
+            3300 0500 5652 0200
             0100000000000000 0000000000000000 0000000000000000 48e8010000000000 6400000000000000
             07000000 02000040 0100 04 03412d31 00
             """);

@@ -2,6 +2,7 @@ package com.rivanne.cluster.history;
 
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.Side;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable holder of one trade with both of its sides. Only operators see it. Not thread-safe.
@@ -16,7 +17,7 @@ public final class Fill {
   private long fillSequence;
   private long price;
   private long quantity;
-  private Side aggressorSide = Side.BUY;
+  private @Nullable Side aggressorSide = Side.BUY;
 
   /** Returns the number of the fill within its shard, from 1. */
   public long getFillNumber() {
@@ -54,7 +55,8 @@ public final class Fill {
     return quantity;
   }
 
-  public Side getAggressorSide() {
+  /** Returns the side of the incoming order, or null for a trade of an auction. */
+  public @Nullable Side getAggressorSide() {
     return aggressorSide;
   }
 
@@ -74,7 +76,7 @@ public final class Fill {
     this.fillSequence = fillSequence;
   }
 
-  public void setTrade(long price, long quantity, Side aggressorSide) {
+  public void setTrade(long price, long quantity, @Nullable Side aggressorSide) {
     this.price = price;
     this.quantity = quantity;
     this.aggressorSide = aggressorSide;

@@ -10,6 +10,9 @@ import com.rivanne.protocol.Side;
  * relative to the row before it. Not thread-safe.
  */
 public final class FillCodec {
+  // Precedes the price of an auction's fill. No price has this value.
+  private static final long NO_AGGRESSOR = 0;
+
   private final boolean includeClientOrderIds;
   private final ClientOrderId clientOrderId = new ClientOrderId();
   private long fillNumber;
@@ -22,13 +25,17 @@ public final class FillCodec {
 
   public void writeFill(ByteWriter rows, Fill fill) {
     rows.writeVarLong(fill.getFillNumber() - fillNumber);
-    rows.writeVarLong(((fill.getEpoch() - epoch) << 1) | fill.getAggressorSide().getCode());
+    Side aggressorSide = fill.getAggressorSide();
+    rows.writeVarLong(((fill.getEpoch() - epoch) << 1) | (aggressorSide == Side.SELL ? 1 : 0));
     fillNumber = fill.getFillNumber();
     epoch = fill.getEpoch();
     rows.writeVarLong(fill.getTimeUs() - timeUs);
     timeUs = fill.getTimeUs();
     rows.writeVarInt(fill.getInstrumentId());
     rows.writeVarLong(fill.getFillSequence());
+    if (aggressorSide == null) {
+      rows.writeVarLong(NO_AGGRESSOR);
+    }
     rows.writeVarLong(fill.getPrice());
     rows.writeVarLong(fill.getQuantity());
     writeParty(rows, fill, Side.BUY);
@@ -42,8 +49,12 @@ public final class FillCodec {
     timeUs += rows.readVarLong();
     fill.setTimeUs(timeUs);
     fill.setPosition(fillNumber, epoch, rows.readVarInt(), rows.readVarLong());
-    fill.setTrade(
-        rows.readVarLong(), rows.readVarLong(), Side.fromCode((int) (epochDeltaAndSide & 1)));
+    long price = rows.readVarLong();
+    if (price == NO_AGGRESSOR) {
+      fill.setTrade(rows.readVarLong(), rows.readVarLong(), null);
+    } else {
+      fill.setTrade(price, rows.readVarLong(), Side.fromCode((int) (epochDeltaAndSide & 1)));
+    }
     readParty(rows, fill, Side.BUY);
     readParty(rows, fill, Side.SELL);
   }

@@ -6,6 +6,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.gateway.session.CredentialUsage;
 import com.rivanne.gateway.session.Session;
 import com.rivanne.protocol.MarketEvent;
+import com.rivanne.protocol.wire.EarlierSchemas;
 import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.protocol.wire.SubscribeMarketData;
 import java.util.BitSet;
@@ -25,7 +26,7 @@ final class MarketSubscription {
 
   private final Session session;
   private final BitSet instrumentIds;
-  private final boolean acceptsStates;
+  private final int schemaVersion;
   private long cursor;
   // Null while lagging.
   private @Nullable BookPosition position;
@@ -34,7 +35,7 @@ final class MarketSubscription {
   MarketSubscription(Session session, SubscribeMarketData request, long cursor) {
     this.session = session;
     instrumentIds = request.instrumentIds();
-    acceptsStates = request.acceptsStates();
+    schemaVersion = request.schemaVersion();
     this.cursor = cursor;
   }
 
@@ -76,7 +77,7 @@ final class MarketSubscription {
   void deliverPage(MarketMessage.Page page) {
     position = page.nextPosition();
     cursor = page.data().reportSequence();
-    sendData(acceptsStates ? page.data() : removeStates(page.data()));
+    sendData(page.data());
   }
 
   /**
@@ -113,28 +114,19 @@ final class MarketSubscription {
     return MarketData.wrap(feed.shard(), feed.reportSequence(), buffer);
   }
 
-  private static MarketData removeStates(MarketData page) {
-    MarketEvent view = new MarketEvent();
-    ByteWriter events = new ByteWriter();
-    for (int index = 0; index < page.eventCount(); index++) {
-      if (page.getEvent(index, view).getKind() != MarketEvent.Kind.STATE) {
-        view.copyTo(events);
-      }
-    }
-    return MarketData.wrap(page.shard(), page.reportSequence(), events);
-  }
-
   private boolean isSelected(MarketEvent event) {
     BookPosition bookPosition = Objects.requireNonNull(position, "subscription is lagging");
     int instrumentId = event.getInstrumentId();
     return instrumentIds.get(instrumentId)
-        && (acceptsStates || event.getKind() != MarketEvent.Kind.STATE)
         && (bookPosition.hasStartedBook(instrumentId) || event.getKind() == MarketEvent.Kind.TRADE);
   }
 
   private void sendData(MarketData data) {
     idleFrameCount = 0;
     session.chargeMarketEvents(FRAME_COST + data.eventCount());
-    session.sendMarketData(data);
+    session.sendMarketData(
+        EarlierSchemas.needsConversion(schemaVersion)
+            ? EarlierSchemas.convertMarketData(data, schemaVersion)
+            : data);
   }
 }

@@ -8,6 +8,7 @@ import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Checkpoint;
+import com.rivanne.protocol.wire.EarlierSchemas;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MarketData;
@@ -67,6 +68,7 @@ public final class Session {
   private boolean acceptsPacked;
   private boolean acceptsReportTimes;
   private boolean acceptsPackedResults;
+  private boolean hasEarlierSchema;
   private Runnable drainListener = () -> {};
   private boolean congested;
   // Reading pauses while one of these three flags is set.
@@ -92,6 +94,7 @@ public final class Session {
   /** Grants the rights of {@code credential}. */
   public void acceptLogon(Credential credential, CredentialUsage credentialUsage, Logon logon) {
     this.logon = logon.withoutToken();
+    hasEarlierSchema = EarlierSchemas.needsConversion(logon.schemaVersion());
     usage = credentialUsage;
     permittedFirms = credential.firms();
     streamId = credential.deriveStreamId(logon.streamId());
@@ -367,7 +370,8 @@ public final class Session {
     connection.endFrame();
   }
 
-  public void sendResult(int shard, long sequence, Reason reason, long orderId, int tradingDay) {
+  public void sendResult(int shard, long sequence, Reason cause, long orderId, int tradingDay) {
+    Reason reason = hasEarlierSchema ? EarlierSchemas.convertReason(cause) : cause;
     boolean isPacked = acceptsPackedResults && PackedResults.canPack(sequence);
     if (isPacked && prepareBuffer()) {
       buffers.appendResult(slot, shard, sequence, reason, orderId, tradingDay);
@@ -443,7 +447,8 @@ public final class Session {
   }
 
   public void sendQueryResult(QueryResult result) {
-    encoder.writeQueryResult(beginFrame(), result);
+    encoder.writeQueryResult(
+        beginFrame(), hasEarlierSchema ? EarlierSchemas.convertQueryResult(result) : result);
     connection.endFrame();
   }
 
@@ -479,7 +484,12 @@ public final class Session {
       return true;
     }
     sendBuffer();
-    if (!acceptsPackedResults || closed || checkCongestion() || !buffers.tryOpenBuffer(slot)) {
+    // Results enter a buffer without sendResult, which converts their reasons.
+    if (!acceptsPackedResults
+        || hasEarlierSchema
+        || closed
+        || checkCongestion()
+        || !buffers.tryOpenBuffer(slot)) {
       return false;
     }
     sendTask.requestRunBeforeWrite(connection);

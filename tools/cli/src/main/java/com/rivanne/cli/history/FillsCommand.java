@@ -135,7 +135,7 @@ public final class FillsCommand extends ClusterCommand {
           fill.getEpoch(),
           Prices.toDecimal(fill.getPrice()),
           fill.getQuantity(),
-          fill.getAggressorSide().getLabel(),
+          Side.getLabelOrNull(fill.getAggressorSide()),
           fill.getFirm(Side.BUY),
           fill.getClientOrderId(Side.BUY).toString(),
           fill.getFirm(Side.SELL),

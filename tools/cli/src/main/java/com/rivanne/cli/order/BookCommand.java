@@ -203,7 +203,7 @@ public final class BookCommand extends ClusterCommand {
           trade.instrument(),
           "trade",
           trade.sequence(),
-          trade.aggressorSide().getLabel(),
+          Side.getLabelOrNull(trade.aggressorSide()),
           trade.price(),
           trade.quantity(),
           Timestamps.formatTime(trade.time()));

@@ -1,0 +1,73 @@
+package com.rivanne.protocol.wire;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.MarketEvent;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.TradingPhase;
+import com.rivanne.protocol.TradingState;
+
+/**
+ * Replaces the codes that a client's schema version lacks, because an unknown code is a protocol
+ * violation.
+ */
+public final class EarlierSchemas {
+  private static final int STATES_SINCE_VERSION = 1;
+  private static final int AUCTIONS_SINCE_VERSION = 2;
+
+  private EarlierSchemas() {}
+
+  public static boolean needsConversion(int schemaVersion) {
+    return schemaVersion < AUCTIONS_SINCE_VERSION;
+  }
+
+  /** Returns the nearest reason with the same status that every schema version has. */
+  public static Reason convertReason(Reason reason) {
+    return switch (reason) {
+      case MARKET_CLOSED -> Reason.INSTRUMENT_HALTED;
+      case NOT_ALLOWED_IN_PHASE -> Reason.CONFLICTING_OPTIONS;
+      case NO_REFERENCE_PRICE -> Reason.INVALID_PRICE;
+      default -> reason;
+    };
+  }
+
+  public static QueryResult convertQueryResult(QueryResult result) {
+    return new QueryResult(
+        result.queryId(),
+        convertReason(result.reason()),
+        result.matches().stream()
+            .map(match -> match.withReason(convertReason(match.reason())))
+            .toList(),
+        result.archivedDay(),
+        result.listPosition());
+  }
+
+  /**
+   * Omits unknown kinds of events. A phase becomes trading if it accepts orders, or else halted.
+   */
+  public static MarketData convertMarketData(MarketData data, int schemaVersion) {
+    MarketEvent event = new MarketEvent();
+    ByteWriter events = new ByteWriter();
+    for (int index = 0; index < data.eventCount(); index++) {
+      MarketEvent.Kind kind = data.getEvent(index, event).getKind();
+      if (kind.compareTo(MarketEvent.Kind.STATE) < 0) {
+        event.copyTo(events);
+      } else if (kind == MarketEvent.Kind.STATE && schemaVersion >= STATES_SINCE_VERSION) {
+        MarketEvent.appendState(
+            events,
+            event.getInstrumentId(),
+            event.getSequence(),
+            convertState(event.getState()),
+            event.getTimeUs());
+      }
+    }
+    return MarketData.wrap(data.shard(), data.reportSequence(), events);
+  }
+
+  private static TradingState convertState(TradingState state) {
+    boolean acceptsOrders = state.phase().getOrderRejection() == Reason.NONE;
+    return new TradingState(
+        acceptsOrders ? TradingPhase.TRADING : TradingPhase.HALTED,
+        state.lowerPrice(),
+        state.upperPrice());
+  }
+}
