@@ -23,6 +23,8 @@ sealed interface ControlMessage {
 
   record BooksFilled() implements Command {}
 
+  record AuctionsEnding() implements Command {}
+
   record StartPhases(int startIndex, int endIndex, int maxPendingPerWorker) implements Command {}
 
   record StopPhases() implements Command {}

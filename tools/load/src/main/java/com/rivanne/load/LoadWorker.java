@@ -6,11 +6,13 @@ import com.rivanne.load.traffic.RequestGenerator;
 import com.rivanne.load.traffic.RequestTracker;
 import com.rivanne.load.traffic.TrafficPlan;
 import com.rivanne.load.verification.EpochVerifier;
+import com.rivanne.load.verification.UncrossCheck;
 import com.rivanne.load.verification.Violations;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -56,10 +58,18 @@ final class LoadWorker implements ReportPositions {
         FirmSet.of(firmsByConnection.stream().flatMapToInt(FirmSet::streamFirms).toArray());
     Violations violations = new Violations();
     RequestTracker tracker = new RequestTracker(plan, firms, violations);
-    EpochVerifier verifier = new EpochVerifier(plan.getReferenceData());
-    Measurements measurements = new Measurements(plan);
+    AuctionTracker auction =
+        plan.hasOpeningAuction()
+            ? new AuctionTracker(
+                loop, tracker, new UncrossCheck(plan.getReferenceData(), violations))
+            : null;
+    EpochVerifier verifier =
+        new EpochVerifier(plan.getReferenceData(), auction == null ? _ -> {} : auction::recordFill);
+    Measurements measurements =
+        new Measurements(plan, auction == null ? _ -> {} : auction::recordSettledEpoch);
     AnswerBatch answers = new AnswerBatch(loop, tracker, measurements);
-    context = new WorkerContext(loop, tracker, verifier, measurements, violations, answers);
+    context =
+        new WorkerContext(loop, tracker, verifier, measurements, violations, answers, auction);
     connectionsByFirm = new LoadConnection[plan.getHighestFirm() + 1];
     generator = new RequestGenerator(plan, firms, tracker, random, dueKeys::addLong);
   }
@@ -91,6 +101,10 @@ final class LoadWorker implements ReportPositions {
     if (tickTimer == null) {
       tickTimer = context.loop().scheduleRepeating(sendIntervalNs, this::runTick);
     }
+  }
+
+  void recordAuctionEnd(long timeNs) {
+    Objects.requireNonNull(context.auction()).recordEnd(timeNs);
   }
 
   void stopPhases() {
@@ -168,6 +182,10 @@ final class LoadWorker implements ReportPositions {
   }
 
   private void distributeDueRequests() {
+    AuctionTracker auction = context.auction();
+    for (int index = 0; auction != null && index < dueKeys.size(); index++) {
+      auction.recordRequest(dueKeys.getLong(index));
+    }
     // In a loop of their own, the cache misses of these lookups overlap.
     for (int index = 0; index < dueKeys.size(); index++) {
       long key = dueKeys.getLong(index);

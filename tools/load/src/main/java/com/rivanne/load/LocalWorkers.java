@@ -50,6 +50,10 @@ final class LocalWorkers implements WorkerGroup {
         long startNs = workers.getFirst().getLoop().getTimeNs();
         runOnWorkers(worker -> worker.startPhases(startIndex, endIndex, startNs, maxPending));
       }
+      case ControlMessage.AuctionsEnding() -> {
+        long endNs = workers.getFirst().getLoop().getTimeNs();
+        runOnWorkers(worker -> worker.recordAuctionEnd(endNs));
+      }
       case StopPhases() -> runOnWorkers(LoadWorker::stopPhases);
     }
   }

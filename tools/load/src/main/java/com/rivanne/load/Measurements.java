@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /** The latencies and counts of one event loop, which owns them. */
 final class Measurements {
@@ -17,6 +18,7 @@ final class Measurements {
   private static final int FIRST_SHARD_ROW = 2;
 
   private final TrafficPlan plan;
+  private final LongConsumer settlementListener;
   private final PhaseStatistics[] phases;
   private final int rowsPerPhase;
   private final LatencyTable latencies;
@@ -34,7 +36,8 @@ final class Measurements {
   private int endPhaseIndex;
   private long clockPhaseEndNs;
 
-  Measurements(TrafficPlan plan) {
+  Measurements(TrafficPlan plan, LongConsumer settlementListener) {
+    this.settlementListener = settlementListener;
     this.plan = plan;
     phases = new PhaseStatistics[plan.getPhases().size()];
     Arrays.setAll(phases, _ -> new PhaseStatistics(plan.getReferenceData().getShardCount()));
@@ -118,7 +121,10 @@ final class Measurements {
 
   /** Takes the highest of all connections, because a gateway rarely tells the idle ones. */
   void recordSettledEpoch(long epoch) {
-    settledEpoch = Math.max(settledEpoch, epoch);
+    if (epoch > settledEpoch) {
+      settledEpoch = epoch;
+      settlementListener.accept(epoch);
+    }
   }
 
   void recordOpenEpoch(long epoch) {

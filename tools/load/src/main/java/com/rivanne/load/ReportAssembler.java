@@ -1,6 +1,7 @@
 package com.rivanne.load;
 
 import com.rivanne.load.traffic.TrafficPlan;
+import com.rivanne.load.verification.UncrossCheck;
 import com.rivanne.load.verification.Violations;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ final class ReportAssembler {
   private final List<String> violations = new ArrayList<>();
   private boolean isScheduleCompleted = true;
   private boolean areAnswersComplete = true;
+  private long auctionAckDelayNs;
 
   ReportAssembler(TrafficPlan plan, long seed) {
     this.plan = plan;
@@ -29,6 +31,10 @@ final class ReportAssembler {
     isScheduleCompleted = false;
   }
 
+  void setAuctionAckDelay(long delayNs) {
+    auctionAckDelayNs = delayNs;
+  }
+
   LoadReport createReport(List<WorkerResult> results) {
     WorkerResult total = results.stream().reduce(WorkerResult::mergeWith).orElseThrow();
     violations.addAll(total.violations());
@@ -42,8 +48,11 @@ final class ReportAssembler {
         IntStream.range(0, plan.getPhases().size())
             .mapToObj(index -> total.phases().get(index).createReport(plan.getPhases().get(index)))
             .toList();
+    AuctionReport auction =
+        plan.hasOpeningAuction() ? checkAuction(phases.getFirst(), total.auctions()) : null;
     return new LoadReport(
         phases.get(plan.getBurstIndex()),
+        auction,
         violations.isEmpty(),
         violations.stream().distinct().toList(),
         isScheduleCompleted,
@@ -51,5 +60,19 @@ final class ReportAssembler {
         total.restingCount(),
         total.peakTrackedCount(),
         phases.subList(1, phases.size()));
+  }
+
+  private AuctionReport checkAuction(PhaseReport filling, List<AuctionTracker.Result> results) {
+    if (filling.rejectedCount() > 0) {
+      violations.add(filling.rejectedCount() + " orders of the opening auction were rejected");
+    } else if (areAnswersComplete) {
+      Violations uncrossViolations = new Violations();
+      UncrossCheck.reportViolations(
+          results.stream().map(AuctionTracker.Result::outcomes).toList(),
+          plan.getReferenceData(),
+          uncrossViolations);
+      violations.addAll(uncrossViolations.getMessages());
+    }
+    return AuctionReport.of(filling.requestCount(), auctionAckDelayNs, results);
   }
 }

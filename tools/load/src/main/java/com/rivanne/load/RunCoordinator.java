@@ -1,6 +1,7 @@
 package com.rivanne.load;
 
 import com.rivanne.load.traffic.TrafficPlan;
+import com.rivanne.protocol.Instrument;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.Locale;
@@ -29,12 +30,15 @@ final class RunCoordinator {
   private Stage stage = Stage.CONNECTING;
   private long deadlineNs;
   private long awaitedEpoch;
+  private CompletableFuture<?> auctionStep = CompletableFuture.completedFuture(null);
 
   private enum Stage {
     CONNECTING("every connection to subscribe"),
     ALIGNING("epochs to settle"),
+    CALLING("the opening auctions to start"),
     FILLING("the books to be filled"),
     PREPARING("every process to prepare its measurement"),
+    UNCROSSING("the opening auctions to end"),
     SENDING("all scheduled requests to be sent"),
     DRAINING("every request's final result and fills"),
     SETTLING("the last epochs to settle");
@@ -68,12 +72,14 @@ final class RunCoordinator {
   }
 
   private void pollWorkers() {
+    // An auction step can change the stage before the statuses arrive.
+    Stage polledStage = stage;
     queryGroups(
         WorkerGroup::takeStatuses,
-        lists -> onStatuses(lists.stream().flatMap(List::stream).toList()));
+        lists -> onStatuses(polledStage, lists.stream().flatMap(List::stream).toList()));
   }
 
-  private void onStatuses(List<WorkerStatus> statuses) {
+  private void onStatuses(Stage polledStage, List<WorkerStatus> statuses) {
     String activity =
         stage == Stage.SENDING
             ? plan.getPhases().get(statuses.getFirst().phaseIndex()).getPhase().name()
@@ -83,9 +89,10 @@ final class RunCoordinator {
       runCommand(new ControlMessage.StopPhases());
     }
     boolean shouldContinue =
-        statuses.stream().allMatch(this::hasCompletedStage)
-            ? advanceStage(statuses)
-            : loop.getTimeNs() - deadlineNs < 0 || handleTimeout();
+        polledStage != stage
+            || (statuses.stream().allMatch(this::hasCompletedStage)
+                ? advanceStage(statuses)
+                : loop.getTimeNs() - deadlineNs < 0 || handleTimeout());
     if (shouldContinue) {
       loop.schedule(POLL_INTERVAL_NS, this::pollWorkers);
     } else {
@@ -98,6 +105,7 @@ final class RunCoordinator {
       case CONNECTING -> status.isSubscribed();
       case ALIGNING, SETTLING -> status.completeEpoch() >= awaitedEpoch;
       case FILLING, PREPARING, DRAINING -> status.isDrained();
+      case CALLING, UNCROSSING -> auctionStep.isCompletedExceptionally();
       case SENDING -> !status.isSending();
     };
   }
@@ -113,13 +121,23 @@ final class RunCoordinator {
         runCommand(new ControlMessage.SetFirstEpoch(futureEpoch));
         enterStage(Stage.ALIGNING);
       }
-      case ALIGNING -> startPhases(Stage.FILLING, 0, 1, MAX_PENDING_WHILE_FILLING, statuses.size());
+      case ALIGNING ->
+          runAuctionStep(
+              Stage.CALLING,
+              observer::startAuctions,
+              () -> startPhases(Stage.FILLING, 0, 1, MAX_PENDING_WHILE_FILLING, statuses.size()));
       case FILLING -> {
         runCommand(new ControlMessage.BooksFilled());
         enterStage(Stage.PREPARING);
       }
       case PREPARING ->
-          startPhases(Stage.SENDING, 1, plan.getPhases().size(), MAX_PENDING, statuses.size());
+          runAuctionStep(
+              Stage.UNCROSSING,
+              this::endAuctions,
+              () ->
+                  startPhases(
+                      Stage.SENDING, 1, plan.getPhases().size(), MAX_PENDING, statuses.size()));
+      case CALLING, UNCROSSING -> auctionStep.join();
       case SENDING -> enterStage(Stage.DRAINING);
       case DRAINING -> {
         awaitedEpoch = futureEpoch;
@@ -141,7 +159,8 @@ final class RunCoordinator {
             + " s waiting for "
             + stage.awaitedCondition;
     switch (stage) {
-      case CONNECTING, ALIGNING, FILLING, PREPARING -> throw new LoadException(message);
+      case CONNECTING, ALIGNING, CALLING, FILLING, PREPARING, UNCROSSING ->
+          throw new LoadException(message);
       case SENDING -> {
         report.markScheduleIncomplete();
         runCommand(new ControlMessage.StopPhases());
@@ -151,6 +170,29 @@ final class RunCoordinator {
       case DRAINING, SETTLING -> report.markAnswersIncomplete(message);
     }
     return false;
+  }
+
+  /**
+   * Runs {@code nextStep} without waiting for a poll: after {@code step}, if there is an auction.
+   */
+  private void runAuctionStep(
+      Stage newStage, Function<List<Integer>, CompletableFuture<?>> step, Runnable nextStep) {
+    if (plan.hasOpeningAuction()) {
+      enterStage(newStage);
+      List<Integer> instrumentIds =
+          plan.getReferenceData().getInstruments().stream().map(Instrument::id).toList();
+      auctionStep = step.apply(instrumentIds).thenRunAsync(nextStep, loop);
+    } else {
+      nextStep.run();
+    }
+  }
+
+  private CompletableFuture<?> endAuctions(List<Integer> instrumentIds) {
+    runCommand(new ControlMessage.AuctionsEnding());
+    long endNs = loop.getTimeNs();
+    return observer
+        .endAuctions(instrumentIds)
+        .thenRunAsync(() -> report.setAuctionAckDelay(loop.getTimeNs() - endNs), loop);
   }
 
   private void startPhases(

@@ -4,6 +4,7 @@ import com.rivanne.load.traffic.RequestTracker;
 import com.rivanne.load.verification.EpochVerifier;
 import com.rivanne.load.verification.Violations;
 import com.rivanne.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the connections of one event loop share. */
 record WorkerContext(
@@ -12,4 +13,5 @@ record WorkerContext(
     EpochVerifier verifier,
     Measurements measurements,
     Violations violations,
-    AnswerBatch answers) {}
+    AnswerBatch answers,
+    @Nullable AuctionTracker auction) {}

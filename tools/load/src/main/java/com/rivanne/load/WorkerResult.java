@@ -16,7 +16,8 @@ record WorkerResult(
     FillSequenceCheck fillSequences,
     List<PhaseStatistics> phases,
     long restingCount,
-    long peakTrackedCount) {
+    long peakTrackedCount,
+    List<AuctionTracker.Result> auctions) {
   static WorkerResult of(WorkerContext worker) {
     Violations netViolations = new Violations();
     FillSequenceCheck fillSequences = worker.verifier().finishChecks(netViolations);
@@ -26,7 +27,8 @@ record WorkerResult(
         fillSequences,
         worker.measurements().collectPhases(),
         worker.tracker().getRestingCount(),
-        worker.tracker().getPeakTrackedCount());
+        worker.tracker().getPeakTrackedCount(),
+        Stream.ofNullable(worker.auction()).map(AuctionTracker::createResult).toList());
   }
 
   /** Returns the sum of both results, which takes over this one's histograms and digests. */
@@ -41,7 +43,8 @@ record WorkerResult(
         fillSequences,
         phases,
         restingCount + other.restingCount,
-        peakTrackedCount + other.peakTrackedCount);
+        peakTrackedCount + other.peakTrackedCount,
+        Stream.concat(auctions.stream(), other.auctions.stream()).toList());
   }
 
   private static List<String> mergeMessages(List<String> first, List<String> second) {

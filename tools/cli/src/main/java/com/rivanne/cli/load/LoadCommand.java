@@ -39,7 +39,9 @@ import picocli.CommandLine.Parameters;
     name = "load",
     description = "Run a workload against the cluster, and measure and verify the answers.")
 public final class LoadCommand extends ClusterCommand {
-  @Parameters(paramLabel = "WORKLOAD", description = "open, quoting, news, normal or a TOML file.")
+  @Parameters(
+      paramLabel = "WORKLOAD",
+      description = "open, quoting, news, normal, opening-auction or a TOML file.")
   String workloadName = "";
 
   @Option(

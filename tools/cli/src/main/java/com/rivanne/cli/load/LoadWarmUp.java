@@ -85,6 +85,7 @@ final class LoadWarmUp {
         new Phase(burst.name(), BURST_DURATION_S, burst.rateFactor(), burst.flow()));
     return workload
         .withRate(Math.max(1, workload.rate() * PEAK_RATE / workload.computePeakRate()))
+        .withoutOpeningAuction()
         .withRestingOrders(RESTING_ORDER_COUNT)
         .withPhases(phases);
   }

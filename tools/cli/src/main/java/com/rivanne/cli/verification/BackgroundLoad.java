@@ -73,6 +73,7 @@ final class BackgroundLoad {
         open.version(),
         rate,
         Math.min(rate, open.restingOrders()),
+        /* auctionOverlapTicks= */ 0,
         open.firmOptions(),
         List.of(burst));
   }

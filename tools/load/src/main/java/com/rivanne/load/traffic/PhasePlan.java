@@ -15,16 +15,18 @@ public final class PhasePlan {
   private final Phase phase;
   private final double rate;
   private final double initialMidTicks;
+  private final int overlapTicks;
   private final double[] takerShareByFirm;
   private final double[] makerShareByFirm;
   private final double[] requestShareByFirm;
   private final byte[] idSchemeByFirm;
   private final AliasTable instruments;
 
-  PhasePlan(Phase phase, double rate, double initialMidTicks, Ranks ranks) {
+  PhasePlan(Phase phase, double rate, double initialMidTicks, int overlapTicks, Ranks ranks) {
     this.phase = phase;
     this.rate = rate;
     this.initialMidTicks = initialMidTicks;
+    this.overlapTicks = overlapTicks;
     Flow flow = phase.flow();
     takerShareByFirm = computeShares(ranks.firms(), flow.firmSkew(), 0, 0);
     makerShareByFirm =
@@ -58,6 +60,11 @@ public final class PhasePlan {
 
   double getInitialMidTicks() {
     return initialMidTicks;
+  }
+
+  /** Returns how far passive orders are moved toward and past the mid price. */
+  int getOverlapTicks() {
+    return overlapTicks;
   }
 
   AliasTable getInstruments() {

@@ -44,9 +44,10 @@ public final class TrafficPlan {
             1,
             workload.phases().getFirst().flow().createFillingFlow());
     double midTicks = INITIAL_MID_TICKS;
-    phases.add(new PhasePlan(filling, FILLING_RATE, midTicks, ranks));
+    phases.add(
+        new PhasePlan(filling, FILLING_RATE, midTicks, workload.auctionOverlapTicks(), ranks));
     for (Phase phase : workload.phases()) {
-      phases.add(new PhasePlan(phase, workload.rate() * phase.rateFactor(), midTicks, ranks));
+      phases.add(new PhasePlan(phase, workload.rate() * phase.rateFactor(), midTicks, 0, ranks));
       midTicks += phase.flow().prices().trendTicksPerS() * phase.durationS();
     }
   }
@@ -65,6 +66,10 @@ public final class TrafficPlan {
 
   public int getBurstIndex() {
     return burstIndex;
+  }
+
+  public boolean hasOpeningAuction() {
+    return phases.getFirst().getOverlapTicks() > 0;
   }
 
   public int getHighestFirm() {

@@ -3,6 +3,7 @@ package com.rivanne.load.verification;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.ReferenceData;
+import java.util.function.Consumer;
 
 /**
  * Passes one event loop's fills and nets to the checks, if their epoch lies wholly within the run.
@@ -11,10 +12,12 @@ import com.rivanne.protocol.ReferenceData;
 public final class EpochVerifier {
   private final FillSequenceCheck fillSequences;
   private final NetsCheck nets = new NetsCheck();
+  private final Consumer<ExecutionReport> auctionFillListener;
   private long firstEpoch = Long.MAX_VALUE;
   private long lastEpoch = Long.MAX_VALUE;
 
-  public EpochVerifier(ReferenceData referenceData) {
+  public EpochVerifier(ReferenceData referenceData, Consumer<ExecutionReport> auctionFillListener) {
+    this.auctionFillListener = auctionFillListener;
     fillSequences = new FillSequenceCheck(referenceData);
   }
 
@@ -30,6 +33,9 @@ public final class EpochVerifier {
     if (coversEpoch(fill.getEpoch())) {
       fillSequences.addFill(fill);
       nets.addFill(fill);
+      if (fill.isAuctionFill()) {
+        auctionFillListener.accept(fill);
+      }
     }
   }
 

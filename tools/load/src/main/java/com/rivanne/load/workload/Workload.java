@@ -8,25 +8,41 @@ import java.util.List;
  * A load run's traffic: the books are filled, and then the phases follow without a pause.
  *
  * @param rate requests per second in a phase whose rate factor is 1
+ * @param auctionOverlapTicks 0, or the books are filled during an opening auction, with bids this
+ *     many ticks higher and offers this many lower
  */
 public record Workload(
-    int version, double rate, int restingOrders, FirmOptions firmOptions, List<Phase> phases) {
+    int version,
+    double rate,
+    int restingOrders,
+    int auctionOverlapTicks,
+    FirmOptions firmOptions,
+    List<Phase> phases) {
   private static final int FORMAT_VERSION = 1;
 
   public Workload {
     checkRange("version", version, FORMAT_VERSION, FORMAT_VERSION);
     checkRange("rate", rate, 1, 100_000_000);
     checkRange("resting_orders", restingOrders, 0, 50_000_000);
+    checkRange("auction_overlap_ticks", auctionOverlapTicks, 0, 1000);
     checkRange("the number of phases", phases.size(), 1, 100);
     phases = List.copyOf(phases);
   }
 
   public Workload withRate(double newRate) {
-    return new Workload(version, newRate, restingOrders, firmOptions, phases);
+    return new Workload(version, newRate, restingOrders, auctionOverlapTicks, firmOptions, phases);
   }
 
   public Workload withRestingOrders(int orderCount) {
-    return new Workload(version, rate, orderCount, firmOptions, phases);
+    return new Workload(version, rate, orderCount, auctionOverlapTicks, firmOptions, phases);
+  }
+
+  public boolean hasOpeningAuction() {
+    return auctionOverlapTicks > 0;
+  }
+
+  public Workload withoutOpeningAuction() {
+    return new Workload(version, rate, restingOrders, 0, firmOptions, phases);
   }
 
   /** Scales all phases in proportion, so that the burst phase lasts {@code durationS}. */
@@ -39,7 +55,7 @@ public record Workload(
   }
 
   public Workload withPhases(List<Phase> newPhases) {
-    return new Workload(version, rate, restingOrders, firmOptions, newPhases);
+    return new Workload(version, rate, restingOrders, auctionOverlapTicks, firmOptions, newPhases);
   }
 
   public double computePeakRate() {

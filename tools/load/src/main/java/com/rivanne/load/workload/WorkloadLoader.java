@@ -30,7 +30,8 @@ import java.util.stream.Collectors;
  * workload's flow. Every failure is an {@link InvalidWorkloadException}.
  */
 public final class WorkloadLoader {
-  private static final List<String> BUILT_IN_NAMES = List.of("open", "quoting", "news", "normal");
+  private static final List<String> BUILT_IN_NAMES =
+      List.of("open", "quoting", "news", "normal", "opening-auction");
   private static final int MAX_FILE_BYTES = 1 << 20;
   // An override replaces these tables as a whole, so that an omitted weight is zero.
   private static final Set<String> WEIGHT_TABLES =

@@ -14,7 +14,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadLoaderTest {
   @ParameterizedTest
-  @CsvSource({"open,3000000", "quoting,5000000", "NEWS,3000000", "normal,300000"})
+  @CsvSource({
+    "open,3000000",
+    "quoting,5000000",
+    "NEWS,3000000",
+    "normal,300000",
+    "opening-auction,3000000"
+  })
   void shouldLoadABuiltInWorkload(String name, double rate) {
     Workload workload = WorkloadLoader.loadWorkload(name);
 
@@ -73,6 +79,6 @@ class WorkloadLoaderTest {
   @Test
   void shouldListTheBuiltInWorkloadsForAnUnknownName() {
     assertThatThrownBy(() -> WorkloadLoader.loadWorkload("opening"))
-        .hasMessageContaining("[open, quoting, news, normal]");
+        .hasMessageContaining("[open, quoting, news, normal, opening-auction]");
   }
 }
