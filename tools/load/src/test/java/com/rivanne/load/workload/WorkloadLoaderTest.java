@@ -13,14 +13,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadLoaderTest {
+  @Test
+  void shouldStartTheBurstRightAfterTheOpeningAuction() {
+    Workload workload = WorkloadLoader.loadWorkload("opening-auction");
+
+    assertThat(workload.hasOpeningAuction()).isTrue();
+    assertThat(workload.restingOrders()).isEqualTo(3_000_000);
+    assertThat(workload.computePeakRate()).isEqualTo(3_000_000);
+    assertThat(workload.findBurstIndex()).isZero();
+  }
+
   @ParameterizedTest
-  @CsvSource({
-    "open,3000000",
-    "quoting,5000000",
-    "NEWS,3000000",
-    "normal,300000",
-    "opening-auction,3000000"
-  })
+  @CsvSource({"open,3000000", "quoting,5000000", "NEWS,3000000", "normal,300000"})
   void shouldLoadABuiltInWorkload(String name, double rate) {
     Workload workload = WorkloadLoader.loadWorkload(name);
 
