@@ -33,7 +33,14 @@ final class BootRegistry {
     this.localId = localId;
     this.random = random;
     vector = storedVector;
-    drawBootId();
+  }
+
+  /**
+   * Continues the stored boot. A higher one may be dead by now, so it is treated like a boot without
+   * a reservation.
+   */
+  void resumeBoot() {
+    localBootId = getBootId(localId);
   }
 
   BootVector getVector() {

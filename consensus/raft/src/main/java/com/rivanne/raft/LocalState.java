@@ -27,6 +27,8 @@ final class LocalState {
   private List<Integer> peerIds;
   private Placement requestedPlacement;
   private Trust trust;
+  // Implies trust, but a replica that resumes a trusted boot can be far behind.
+  private boolean hasCaughtUp;
   private boolean mayCreateGroup;
   // The latest write of the hard state, or 0 once that is durable.
   private long lastWriteNumber;
@@ -46,7 +48,11 @@ final class LocalState {
     this.writes = writes;
     this.output = output;
     term = hardState.term();
-    trust = hardState.damaged() ? Trust.DAMAGED : Trust.SUSPECT;
+    if (hardState.damaged()) {
+      trust = Trust.DAMAGED;
+    } else {
+      trust = hardState.trustedLineageId() == config.lineageId() ? Trust.TRUSTED : Trust.SUSPECT;
+    }
     mayCreateGroup = hardState.mayCreateGroup();
     membership = hardState.membership();
     peerIds = membership.getPeerIds(config.localId());
@@ -120,6 +126,14 @@ final class LocalState {
     return trust == Trust.TRUSTED;
   }
 
+  boolean hasCaughtUp() {
+    return hasCaughtUp;
+  }
+
+  boolean isCurrent() {
+    return hasCaughtUp && repairWriteNumber == 0;
+  }
+
   /** Returns whether storage is newly formatted, and no replica is known to have left term 0. */
   boolean mayCreateGroup() {
     return mayCreateGroup && term == 0;
@@ -136,16 +150,20 @@ final class LocalState {
   /** Gives up the trust and the unsent messages of a boot that has been superseded. */
   void endBoot() {
     withheldMessages.clear();
+    hasCaughtUp = false;
     if (trust == Trust.TRUSTED) {
       trust = Trust.SUSPECT;
     }
   }
 
   void becomeTrusted() {
-    boolean wasDamaged = trust == Trust.DAMAGED;
+    Trust previous = trust;
     trust = Trust.TRUSTED;
-    if (wasDamaged) {
+    hasCaughtUp = true;
+    if (previous == Trust.DAMAGED) {
       repairWriteNumber = writeHardState();
+    } else if (previous == Trust.SUSPECT) {
+      writeHardState();
     }
   }
 
@@ -195,7 +213,7 @@ final class LocalState {
     lastWriteNumber =
         writes.writeHardState(
             new HardState(
-                term, trust == Trust.DAMAGED, membership, mayCreateGroup(), boots.getVector()));
+                term, trust == Trust.DAMAGED, membership, mayCreateGroup(), boots.getVector(), isTrusted() && boots.isAnnounced() ? config.lineageId() : HardState.NOT_TRUSTED));
     return lastWriteNumber;
   }
 }

@@ -33,6 +33,10 @@ final class LogReceiver {
     this.context = context;
     log = context.log();
     local = context.local();
+    // Only this leader creates entries of its term. It does not probe a boot that has resumed.
+    if (log.getLastTerm() == local.getTerm()) {
+      matchIndex = log.getLastIndex();
+    }
   }
 
   int getLeaderId() {
@@ -60,7 +64,7 @@ final class LogReceiver {
   void onHeartbeat(Heartbeat heartbeat, boolean campaigningAllowed, int connectivity) {
     onLeaderCommit(heartbeat.commitIndex());
     catchUpIndex = Math.min(catchUpIndex, heartbeat.lastIndex());
-    boolean electable = campaigningAllowed && local.getReportedTrust() == Trust.TRUSTED;
+    boolean electable = campaigningAllowed && local.isCurrent();
     local.sendMessage(
         leaderId,
         new HeartbeatResponse(

@@ -4,6 +4,8 @@ package com.rivanne.raft;
  * The fixed parameters of one replica.
  *
  * @param localId this replica's node ID
+ * @param lineageId not 0, and equal to that of an earlier process only if storage holds all that
+ *     was synced since that one started
  * @param heartbeatTicks the interval between heartbeats, and between retransmissions
  * @param electionTicks the silence after which a leader counts as lost, unless {@link
  *     LeaderTimeout} shortens it. A campaign that fails is repeated after one to two times this.
@@ -14,6 +16,7 @@ package com.rivanne.raft;
  */
 public record RaftConfig(
     int localId,
+    long lineageId,
     int heartbeatTicks,
     int electionTicks,
     int staggerTicks,
@@ -21,6 +24,9 @@ public record RaftConfig(
     int maxInFlightBytes) {
 
   public RaftConfig {
+    if (lineageId == HardState.NOT_TRUSTED) {
+      throw new IllegalArgumentException("lineageId must not be 0");
+    }
     if (heartbeatTicks < 1 || electionTicks < 2 * heartbeatTicks) {
       throw new IllegalArgumentException(
           "heartbeatTicks %d must be from 1 to half of electionTicks %d"

@@ -43,6 +43,11 @@ public final class RaftReplica {
             .withDamaged(stored.hardState().damaged() || hasGap);
     var boots = new BootRegistry(config.localId(), hardState.boots(), random);
     local = new LocalState(config, hardState, boots, writes, output);
+    if (local.isTrusted()) {
+      boots.resumeBoot();
+    } else {
+      boots.drawBootId();
+    }
     handshaker = new Handshaker(config, local, boots);
     var context = new ReplicaContext(config, log, writes, local, output);
     roles = new RoleMachine(context, boots, handshaker, random);
@@ -262,6 +267,11 @@ public final class RaftReplica {
     return local.getReportedTrust();
   }
 
+  /** Returns whether the replica is trusted, and has matched a leader's log since it started. */
+  public boolean isCurrent() {
+    return local.isCurrent();
+  }
+
   /** Returns the index of this leader's first entry, or {@link Long#MAX_VALUE} on a non-leader. */
   public long getTermStartIndex() {
     Leader leader = roles.getLeader();
@@ -325,6 +335,7 @@ public final class RaftReplica {
         isLeader() ? RaftRole.LEADER : elector.getRole(),
         getTerm(),
         getTrust(),
+        isCurrent(),
         findWaitReason(answers),
         answers == null ? listSilentFollowerIds() : listAwaitedIds(answers),
         getMembership());
@@ -355,7 +366,7 @@ public final class RaftReplica {
     if (getLeaderId() == NO_LEADER) {
       return WaitReason.ELECTION;
     }
-    return local.isTrusted() ? WaitReason.NONE : WaitReason.CATCH_UP;
+    return local.hasCaughtUp() ? WaitReason.NONE : WaitReason.CATCH_UP;
   }
 
   /** Emits the effects of starting, which the constructor's caller may not be ready to receive. */
@@ -370,5 +381,8 @@ public final class RaftReplica {
       writes.resetLog(log.getBaseIndex(), log.getLastTerm());
     }
     handshaker.requestAnswers();
+    if (local.isTrusted()) {
+      skipHandshake();
+    }
   }
 }

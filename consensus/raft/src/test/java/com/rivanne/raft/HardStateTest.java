@@ -15,7 +15,7 @@ class HardStateTest {
   @Test
   void shouldDecodeWhatItEncoded() {
     var boots = new BootVector(List.of(new BootVector.NodeBoots(1, Long.MAX_VALUE, 7)));
-    var hardState = new HardState(9, false, MEMBERSHIP, true, boots);
+    var hardState = new HardState(9, false, MEMBERSHIP, true, boots, Long.MAX_VALUE);
     var writer = new ByteWriter();
 
     hardState.writeTo(writer);
@@ -28,6 +28,6 @@ class HardStateTest {
     byte[] encoded = {9, 1, 3, 4, 3, 0, 1, 2, 0, 5, 3, 0, 1, 2};
 
     assertThat(HardState.readFrom(new ByteReader(encoded)))
-        .isEqualTo(new HardState(9, true, MEMBERSHIP, false, BootVector.EMPTY));
+        .isEqualTo(new HardState(9, true, MEMBERSHIP, false, BootVector.EMPTY, HardState.NOT_TRUSTED));
   }
 }

@@ -84,6 +84,8 @@ final class RandomizedGroupRun {
     if (!node.isUp()) {
       if (drawPercent(3)) {
         node.start();
+      } else if (drawPercent(2)) {
+        node.resumeProcess();
       }
       return;
     }
@@ -181,9 +183,10 @@ final class RandomizedGroupRun {
       }
     }
     if (drawPercent(nodeFaultPercent)) {
-      switch (random.nextInt(6)) {
+      switch (random.nextInt(9)) {
         case 0 -> node.crashProcess();
         case 1 -> node.restartProcess();
+        case 2, 3, 4 -> node.resumeProcess();
         default -> damageDisk(node);
       }
     }

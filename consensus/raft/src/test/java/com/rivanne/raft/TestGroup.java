@@ -45,6 +45,7 @@ final class TestGroup {
   // A second process of one node, or null.
   TestNode duplicate;
   int retirementCount;
+  private long lineageCount;
   private Predicate<Packet> blockRule = _ -> false;
 
   TestGroup(int size, long seed) {
@@ -56,16 +57,20 @@ final class TestGroup {
     random = new SplittableRandom(seed);
     initialVoterIds = IntStream.range(0, size).boxed().toList();
     for (int id = 0; id < size + spareCount; id++) {
-      RaftConfig config =
-          new RaftConfig(
-              id,
-              HEARTBEAT_TICKS,
-              ELECTION_TICKS,
-              STAGGER_TICKS,
-              MAX_APPEND_BYTES,
-              MAX_IN_FLIGHT_BYTES);
-      nodes.add(new TestNode(this, config));
+      nodes.add(new TestNode(this, id));
     }
+  }
+
+  /** Returns a configuration with a new lineage. */
+  RaftConfig createConfig(int nodeId) {
+    return new RaftConfig(
+        nodeId,
+        ++lineageCount,
+        HEARTBEAT_TICKS,
+        ELECTION_TICKS,
+        STAGGER_TICKS,
+        MAX_APPEND_BYTES,
+        MAX_IN_FLIGHT_BYTES);
   }
 
   /** Returns a new group in which node 0 leads and every replica is trusted. */
@@ -109,7 +114,7 @@ final class TestGroup {
 
   /** Starts a second process of {@code nodeId} on a copy of its disk. */
   void startDuplicate(int nodeId) {
-    duplicate = new TestNode(this, getNode(nodeId).config);
+    duplicate = new TestNode(this, nodeId);
     duplicate.restartFrom(getNode(nodeId).disk.copyState());
   }
 

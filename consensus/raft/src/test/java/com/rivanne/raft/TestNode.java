@@ -9,9 +9,9 @@ final class TestNode implements RaftOutput {
   private record Write(long number, Runnable effect) {}
 
   final int id;
-  final RaftConfig config;
   private final TestGroup group;
   private final ArrayDeque<Write> unsyncedWrites = new ArrayDeque<>();
+  private RaftConfig config;
   TestDisk disk;
   // Null while the node is down.
   RaftReplica replica;
@@ -19,10 +19,9 @@ final class TestNode implements RaftOutput {
   long appliedIndex;
   long requestedSnapshotIndex;
 
-  TestNode(TestGroup group, RaftConfig config) {
+  TestNode(TestGroup group, int id) {
     this.group = group;
-    this.config = config;
-    id = config.localId();
+    this.id = id;
     disk = new TestDisk(createFormattedState());
   }
 
@@ -30,7 +29,15 @@ final class TestNode implements RaftOutput {
     return replica != null;
   }
 
+  /** Starts as after a reboot, which leaves no evidence that the disk is current. */
   void start() {
+    config = group.createConfig(id);
+    resumeProcess();
+  }
+
+  /** Restarts in the lineage of the previous process. */
+  void resumeProcess() {
+    crashProcess();
     replica = new RaftReplica(config, disk.copyState(), group.random.split(), this);
     appliedIndex = disk.snapshotIndex;
     requestedSnapshotIndex = 0;

@@ -1,5 +1,6 @@
 package com.rivanne.storage;
 
+import java.security.SecureRandom;
 import java.util.List;
 
 /**
@@ -61,6 +62,11 @@ public interface Directory {
       }
     }
     sync();
+  }
+
+  /** Returns this machine's record for the write-ahead log of the node that owns this root. */
+  default SyncRecord openSyncRecord() {
+    return SyncRecord.createTransient(new SecureRandom());
   }
 
   /** Returns the free space of the underlying file system. */

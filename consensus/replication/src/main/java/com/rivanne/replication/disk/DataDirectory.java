@@ -38,6 +38,7 @@ public final class DataDirectory {
 
   private final Directory root;
   private final RecoveredWal recoveredWal;
+  private long lineageId;
 
   /**
    * What storage holds for one group.
@@ -118,6 +119,7 @@ public final class DataDirectory {
     if (identity == null) {
       writeIdentity(root, expectedIdentity);
     }
+    directory.lineageId = recoveredWal.log().joinLineage(root.openSyncRecord());
     if (recoveredWal.owner() == null) {
       WalAppender appender = recoveredWal.log().createAppender(Runnable::run);
       appender.appendOwner(expectedIdentity);
@@ -153,6 +155,11 @@ public final class DataDirectory {
             name);
       }
     }
+  }
+
+  /** See {@link WriteAheadLog#joinLineage}. */
+  public long getLineageId() {
+    return lineageId;
   }
 
   public WriteAheadLog getLog() {

@@ -255,7 +255,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
             binding.getContext().leadershipFlags().areLeadersBalanced()));
     leaderLog.logChange(binding.getContext().getCluster(), groupId, raft);
     leading = raft.isLeader();
-    ready = healthy && diskHealthy && loopCaughtUp && raft.getTrust() == Trust.TRUSTED;
+    ready = healthy && diskHealthy && loopCaughtUp && raft.isCurrent();
     if (moveTarget != null && getTimeNs() - moveDeadlineNs > 0) {
       setMoveTarget(null);
     }
@@ -495,6 +495,7 @@ final class HostedReplica implements ApplyScheduler.Applier {
     int electionTicks = context.getCluster().electionTimeoutMs() / TICK_MS;
     return new RaftConfig(
         context.nodeId(),
+        context.lineageId(),
         Math.max(1, electionTicks / HEARTBEATS_PER_ELECTION_TIMEOUT),
         electionTicks,
         STAGGER_TICKS,

@@ -23,6 +23,7 @@ public final class RecoveredNode {
   private final int nodeId;
   private final ReplicationConfig config;
   private final WriteAheadLog log;
+  private final long lineageId;
   private final Topology.Node node;
   private final ReplicaProvisioner provisioner;
   private final NodeReplicas replicas;
@@ -38,6 +39,7 @@ public final class RecoveredNode {
     DataDirectory directory =
         DataDirectory.open(root, cluster.getConfig(), nodeId, config.wal(), host);
     log = directory.getLog();
+    lineageId = directory.getLineageId();
     var placements =
         new PlacementHistory(
             cluster,
@@ -82,6 +84,10 @@ public final class RecoveredNode {
 
   ReplicationConfig getConfig() {
     return config;
+  }
+
+  long getLineageId() {
+    return lineageId;
   }
 
   WriteAheadLog getLog() {

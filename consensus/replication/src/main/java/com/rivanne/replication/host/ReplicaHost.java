@@ -71,6 +71,7 @@ public final class ReplicaHost {
             loop,
             cluster,
             node.getNodeId(),
+            node.getLineageId(),
             config,
             disk,
             network,

@@ -18,6 +18,7 @@ public record LoopContext(
     EventLoop loop,
     TopologyView view,
     int nodeId,
+    long lineageId,
     ReplicationConfig config,
     LoopDisk disk,
     PeerNetwork network,

@@ -1,5 +1,7 @@
 package com.rivanne.storage.local;
 
+import com.rivanne.storage.SyncRecord;
+import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -30,12 +32,14 @@ public final class LocalDirectory implements Directory {
   private final Path path;
 
   private final boolean isReadOnly;
+  private final @Nullable String syncRecordName;
 
   private LocalDirectory(Path path) {
-    this(path, /* isReadOnly= */ false);
+    this(path, /* isReadOnly= */ false, null);
   }
 
-  private LocalDirectory(Path path, boolean isReadOnly) {
+  private LocalDirectory(Path path, boolean isReadOnly, @Nullable String syncRecordName) {
+    this.syncRecordName = syncRecordName;
     this.path = path;
     this.isReadOnly = isReadOnly;
   }
@@ -45,7 +49,7 @@ public final class LocalDirectory implements Directory {
    * {@link #openSubdirectory} neither creates nor syncs a directory.
    */
   public static Directory openForReading(Path path) {
-    return new LocalDirectory(path.toAbsolutePath().normalize(), /* isReadOnly= */ true);
+    return new LocalDirectory(path.toAbsolutePath().normalize(), /* isReadOnly= */ true, null);
   }
 
   /** Opens {@code path}, durably creating it and its missing ancestors. */
@@ -56,6 +60,20 @@ public final class LocalDirectory implements Directory {
       return new LocalDirectory(absolutePath);
     }
     return open(parent).openSubdirectory(absolutePath.getFileName().toString());
+  }
+
+  /** As {@link #open}, with the machine's {@link SyncRecord} of {@code syncRecordName}. */
+  public static Directory openForNode(Path path, String syncRecordName) {
+    open(path);
+    return new LocalDirectory(
+        path.toAbsolutePath().normalize(), /* isReadOnly= */ false, syncRecordName);
+  }
+
+  @Override
+  public SyncRecord openSyncRecord() {
+    return syncRecordName == null
+        ? Directory.super.openSyncRecord()
+        : SyncRecordFiles.openRecord(SyncRecordFiles.getDefaultParent(), syncRecordName, path);
   }
 
   @Override

@@ -117,7 +117,7 @@ final class LiveSegments {
     int groupId = record.groupId();
     switch (record.type()) {
       case ENTRY -> applyEntry(groupId, record.index(), record.payload().length);
-      case HARD_STATE, SNAPSHOT_INDEX, COMMIT_INDEX, OWNER -> {
+      case HARD_STATE, SNAPSHOT_INDEX, COMMIT_INDEX, OWNER, LINEAGE -> {
         // Replaces the record of the same group and type.
         retainedRecords.remove(record);
         retainedRecords.add(record);

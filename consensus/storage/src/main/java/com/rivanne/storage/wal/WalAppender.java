@@ -75,6 +75,10 @@ public final class WalAppender {
     appendRecord(new WalRecord(WalRecord.Type.OWNER, 0, 0, 0, payload));
   }
 
+  void appendLineage(long lineageId) {
+    appendRecord(new WalRecord(WalRecord.Type.LINEAGE, 0, lineageId, 0, NO_PAYLOAD));
+  }
+
   /** Discards all of the group's entries in favor of the snapshot at {@code index}. */
   public void appendReset(int groupId, long index) {
     appendRecord(new WalRecord(WalRecord.Type.RESET, groupId, index, 0, NO_PAYLOAD));

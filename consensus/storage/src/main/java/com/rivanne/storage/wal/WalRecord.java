@@ -16,7 +16,8 @@ record WalRecord(Type type, int groupId, long index, long term, byte[] payload) 
     RELEASE,
     SNAPSHOT_INDEX,
     COMMIT_INDEX,
-    OWNER
+    OWNER,
+    LINEAGE
   }
 
   static WalRecord readFrom(ByteReader reader) {

@@ -1,5 +1,6 @@
 package com.rivanne.storage.wal;
 
+import com.rivanne.storage.SyncRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.wal.SegmentReader.Batch;
@@ -23,6 +24,7 @@ final class WalRecovery {
   private final SortedMap<Integer, RecoveredGroup> groups = new TreeMap<>();
   private @Nullable LogTail tail;
   private @Nullable String owner;
+  private long lineageId = SyncRecord.NO_LINEAGE;
 
   private WalRecovery(SegmentFiles files, WalConfig config) {
     this.files = files;
@@ -61,6 +63,10 @@ final class WalRecovery {
 
   @Nullable String getOwner() {
     return owner;
+  }
+
+  long getLineageId() {
+    return lineageId;
   }
 
   /** Returns the location of the next batch, or null if the log has none yet. */
@@ -136,6 +142,8 @@ final class WalRecovery {
       liveSegments.applyRecord(record);
       if (record.type() == WalRecord.Type.OWNER) {
         owner = new String(record.payload(), StandardCharsets.UTF_8);
+      } else if (record.type() == WalRecord.Type.LINEAGE) {
+        lineageId = record.index();
       } else {
         groups.computeIfAbsent(record.groupId(), _ -> new RecoveredGroup()).applyRecord(record);
       }

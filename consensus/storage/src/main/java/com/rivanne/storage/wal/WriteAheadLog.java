@@ -1,5 +1,7 @@
 package com.rivanne.storage.wal;
 
+import com.rivanne.storage.SyncRecord;
+import org.jspecify.annotations.Nullable;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
@@ -30,13 +32,18 @@ public final class WriteAheadLog implements AutoCloseable {
   // A write task is scheduled or running exactly while this count is positive.
   private final AtomicInteger incompleteCount = new AtomicInteger();
   private final List<Submission> batchSubmissions = new ArrayList<>();
+  private long lineageId;
+  // Set before the first submission, which publishes it to the writer.
+  private @Nullable SyncRecord syncRecord;
 
   private WriteAheadLog(
       Executor writer,
       SegmentFiles files,
       SegmentPool pool,
       BatchWriter batchWriter,
-      LiveSegments liveSegments) {
+      LiveSegments liveSegments,
+      long lineageId) {
+    this.lineageId = lineageId;
     this.writer = writer;
     this.batchWriter = batchWriter;
     this.liveSegments = liveSegments;
@@ -66,10 +73,27 @@ public final class WriteAheadLog implements AutoCloseable {
     SegmentPool pool = new SegmentPool(files, config, background, recovery.getSpareSegments());
     BatchWriter batchWriter = new BatchWriter(files, pool, liveSegments, recovery.getTail());
     return new RecoveredWal(
-        new WriteAheadLog(writer, files, pool, batchWriter, liveSegments),
+        new WriteAheadLog(writer, files, pool, batchWriter, liveSegments, recovery.getLineageId()),
         recovery.getGroups(),
         recovery.getOwner(),
         damage);
+  }
+
+  /**
+   * Notes every further batch in {@code record}. Call it before any submission.
+   *
+   * @return the ID of the earlier processes' lineage if the log has all that they synced, and
+   *     otherwise a new one
+   */
+  public long joinLineage(SyncRecord record) {
+    syncRecord = record;
+    if (!record.isComplete(lineageId, getLastSequence())) {
+      lineageId = record.startLineage();
+      WalAppender appender = createAppender(Runnable::run);
+      appender.appendLineage(lineageId);
+      appender.submitRecords(() -> {});
+    }
+    return lineageId;
   }
 
   /** Creates the appender of one event loop, on which its completions run. */
@@ -125,6 +149,10 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  private long getLastSequence() {
+    return batchWriter.getTail().sequence() - 1;
+  }
+
   private void requestReplacement() {
     replacementRequested.set(true);
     enqueueSubmission(new Submission(new ByteWriter(), Runnable::run, () -> {}));
@@ -141,6 +169,9 @@ public final class WriteAheadLog implements AutoCloseable {
     batchWriter.commitBatch();
     if (replacementRequested.getAndSet(false)) {
       batchWriter.replaceSegments();
+    }
+    if (syncRecord != null) {
+      syncRecord.recordBatch(getLastSequence());
     }
     for (Submission submission : batchSubmissions) {
       submission.loop().execute(submission.completion());

@@ -95,7 +95,7 @@ public final class ReplicaStatusSource implements StatusSource {
         raft.term(),
         replica.appliedIndex(),
         epochByGroupId.applyAsLong(replica.groupId()),
-        raft.trust() == Trust.TRUSTED && replica.caughtUp(),
+        raft.isCurrent() && replica.caughtUp(),
         raft.trust() == Trust.DAMAGED,
         phase,
         replica.disk(),

@@ -1,5 +1,6 @@
 package com.rivanne.testkit.disk;
 
+import com.rivanne.storage.SyncRecord;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.StorageException;
@@ -19,6 +20,11 @@ final class MemoryDirectory implements Directory {
   @Override
   public Directory openSubdirectory(String name) {
     return new MemoryDirectory(disk, prefix + name + "/");
+  }
+
+  @Override
+  public SyncRecord openSyncRecord() {
+    return disk.openSyncRecord();
   }
 
   @Override

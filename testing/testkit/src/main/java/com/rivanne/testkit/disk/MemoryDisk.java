@@ -1,5 +1,7 @@
 package com.rivanne.testkit.disk;
 
+import com.rivanne.storage.SyncRecord;
+import java.nio.ByteBuffer;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.StorageException;
 import java.util.List;
@@ -27,6 +29,9 @@ public final class MemoryDisk {
   private final RandomGenerator random;
   private final int alignmentBytes;
   private final SortedMap<String, DirectoryEntries> directoriesByPrefix = new TreeMap<>();
+  private final RandomGenerator lineageRandom;
+  // The memory of the machine, which survives everything but a reboot.
+  private ByteBuffer syncRecordMemory = ByteBuffer.allocate(SyncRecord.BYTES);
   private long capacityBytes = UNLIMITED;
   private long quotaBytes = UNLIMITED;
   private volatile @Nullable Runnable spaceRetryDelay;
@@ -46,6 +51,7 @@ public final class MemoryDisk {
   public MemoryDisk(long seed, int alignmentBytes) {
     this.alignmentBytes = alignmentBytes;
     this.random = new SplittableRandom(seed);
+    lineageRandom = new SplittableRandom(seed).split();
   }
 
   public Directory getRoot() {
@@ -63,9 +69,15 @@ public final class MemoryDisk {
     shouldFailNextSync = false;
   }
 
-  /** Restarts the process, and keeps, tears or drops each unsynced change independently. */
-  public synchronized void losePower() {
+  /** Restarts the process, and clears the machine's {@link SyncRecord}. */
+  public synchronized void rebootMachine() {
     restartProcess();
+    syncRecordMemory = ByteBuffer.allocate(SyncRecord.BYTES);
+  }
+
+  /** Reboots the machine, and keeps, tears or drops each unsynced change independently. */
+  public synchronized void losePower() {
+    rebootMachine();
     directoriesByPrefix.values().forEach(entries -> entries.losePower(random));
   }
 
@@ -175,6 +187,10 @@ public final class MemoryDisk {
     wipeFiles();
     image.contentsByPath().forEach(this::restoreFile);
     directoriesByPrefix.values().forEach(DirectoryEntries::sync);
+  }
+
+  synchronized SyncRecord openSyncRecord() {
+    return new SyncRecord(syncRecordMemory, lineageRandom);
   }
 
   int getAlignmentBytes() {
