@@ -9,4 +9,5 @@
 - [Partitions that leave a connected majority](partitions.md)
 - [Shape of the Raft core](raft-core.md)
 - [Hosting Raft groups: log in memory, snapshots by file suffix](replica-hosting.md)
+- [A restart resumes its boot](resumed-boots.md)
 - [Recovery while a replica is down](unattended-recovery.md)

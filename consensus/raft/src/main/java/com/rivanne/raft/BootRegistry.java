@@ -36,8 +36,8 @@ final class BootRegistry {
   }
 
   /**
-   * Continues the stored boot. A higher one may be dead by now, so it is treated like a boot without
-   * a reservation.
+   * Continues the stored boot. A higher one may be dead by now, so it is treated like a boot
+   * without a reservation.
    */
   void resumeBoot() {
     localBootId = getBootId(localId);

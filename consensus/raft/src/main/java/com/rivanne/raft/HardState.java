@@ -15,17 +15,24 @@ import java.util.List;
  *     trusted, or {@link #NOT_TRUSTED}
  */
 public record HardState(
-    long term, boolean damaged, Membership membership, boolean mayCreateGroup, BootVector boots, long trustedLineageId) {
+    long term,
+    boolean damaged,
+    Membership membership,
+    boolean mayCreateGroup,
+    BootVector boots,
+    long trustedLineageId) {
   static final long NOT_TRUSTED = 0;
 
   /** Returns the state of formatted storage, which may as well replace a lost disk. */
   public static HardState forNewGroup(List<Integer> voterIds) {
-    return new HardState(0, true, createMembership(1, voterIds), true, BootVector.EMPTY, NOT_TRUSTED);
+    return new HardState(
+        0, true, createMembership(1, voterIds), true, BootVector.EMPTY, NOT_TRUSTED);
   }
 
   /** Returns the state of each replica of a group that a backup restarts in {@code term}. */
   public static HardState forRestoredGroup(long term, List<Integer> voterIds) {
-    return new HardState(term, false, createMembership(1, voterIds), false, BootVector.EMPTY, NOT_TRUSTED);
+    return new HardState(
+        term, false, createMembership(1, voterIds), false, BootVector.EMPTY, NOT_TRUSTED);
   }
 
   /** Returns the state of a replica that finds nothing in storage, and asks {@code nodeIds}. */
@@ -46,7 +53,7 @@ public record HardState(
         Membership.readFrom(reader),
         reader.hasRemaining() && reader.readBoolean(),
         reader.hasRemaining() ? BootVector.readFrom(reader) : BootVector.EMPTY,
- reader.hasRemaining() ? reader.readVarLong() : NOT_TRUSTED);
+        reader.hasRemaining() ? reader.readVarLong() : NOT_TRUSTED);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -213,7 +213,12 @@ final class LocalState {
     lastWriteNumber =
         writes.writeHardState(
             new HardState(
-                term, trust == Trust.DAMAGED, membership, mayCreateGroup(), boots.getVector(), isTrusted() && boots.isAnnounced() ? config.lineageId() : HardState.NOT_TRUSTED));
+                term,
+                trust == Trust.DAMAGED,
+                membership,
+                mayCreateGroup(),
+                boots.getVector(),
+                isTrusted() && boots.isAnnounced() ? config.lineageId() : HardState.NOT_TRUSTED));
     return lastWriteNumber;
   }
 }

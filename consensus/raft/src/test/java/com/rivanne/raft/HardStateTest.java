@@ -28,6 +28,7 @@ class HardStateTest {
     byte[] encoded = {9, 1, 3, 4, 3, 0, 1, 2, 0, 5, 3, 0, 1, 2};
 
     assertThat(HardState.readFrom(new ByteReader(encoded)))
-        .isEqualTo(new HardState(9, true, MEMBERSHIP, false, BootVector.EMPTY, HardState.NOT_TRUSTED));
+        .isEqualTo(
+            new HardState(9, true, MEMBERSHIP, false, BootVector.EMPTY, HardState.NOT_TRUSTED));
   }
 }

@@ -22,7 +22,10 @@ class RecoveryTest {
     group.runUntilStable();
 
     group.assertConverged("a");
-    assertThat(group.getNode(2).disk.hardState).usingRecursiveComparison().ignoringFields("trustedLineageId").isEqualTo(group.getNode(0).disk.hardState);
+    assertThat(group.getNode(2).disk.hardState)
+        .usingRecursiveComparison()
+        .ignoringFields("trustedLineageId")
+        .isEqualTo(group.getNode(0).disk.hardState);
     assertThat(group.getNode(2).disk.hardState)
         .extracting(HardState::term, HardState::damaged, HardState::membership)
         .containsExactly(1L, false, group.getReplica(0).getMembership());

@@ -5,8 +5,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The last batch that a node's write-ahead log has synced, in memory that outlives the process but
- * not a reboot. No backup of the disk contains it, so it tells a current disk from an old copy. Used
- * by one thread at a time, and by one process.
+ * not a reboot. No backup of the disk contains it, so it tells a current disk from an old copy.
+ * Used by one thread at a time, and by one process.
  *
  * <p>A <em>lineage</em> is a series of processes of which each found the log as complete as its
  * predecessor had left it. Its ID is random, and is also stored in the log.

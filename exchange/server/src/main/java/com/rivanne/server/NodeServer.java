@@ -283,7 +283,10 @@ public final class NodeServer {
     Runnable stopListeners = NodeListeners.startListeners(context);
     CertificateService.startListening(host, directory, nodeName);
     if (gateway == null) {
-      Directory data = LocalDirectory.openForNode(directory.getDataDirectory(nodeName), deployment.config().clusterId() + "-" + node.id());
+      Directory data =
+          LocalDirectory.openForNode(
+              directory.getDataDirectory(nodeName),
+              deployment.config().clusterId() + "-" + node.id());
       NodeSettings settings = deployment.storage().applyTo(NodeSettings.DEFAULT);
       List<Credential> initialCredentials =
           node.role() == Role.LEDGER ? InitialCredentials.readCredentials(directory) : List.of();

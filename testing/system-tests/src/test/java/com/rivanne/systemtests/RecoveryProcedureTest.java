@@ -187,8 +187,42 @@ class RecoveryProcedureTest extends UpFixture {
   }
 
   @Test
-  void shouldWaitForTrustWhenOneNodeIsDeadAndAnotherRestarts() throws Exception {
+  void shouldResumeWhenOneNodeIsDeadAndAnotherRestarts() throws Exception {
+    killNodes("matching-1", "ledger-1", "ledger-2");
+    submitTrades();
+
+    killNodes("matching-2", "ledger-3");
+    commands.runInProcess("up matching-2 ledger-3").assertSuccess();
+
+    submitTrades();
+    commands.runInProcess("up").assertSuccess();
+    commands.assertAuditPasses();
+  }
+
+  @Test
+  void shouldWaitWhenOneNodeIsDeadAndAnotherRestartsOnAnEarlierCopy() throws Exception {
+    Path dataDirectory = getCluster().getDataDirectory("matching-2");
+    killNodes("matching-2");
+    FileUtils.copyDirectory(dataDirectory.toFile(), directory.resolve("copy").toFile());
+    commands.runInProcess("up").assertSuccess();
+    killNodes("matching-3");
+    submitTrades();
+
+    killNodes("matching-1");
+    wipeNodes("matching-2");
+    Files.move(directory.resolve("copy"), dataDirectory);
+    commands.runInProcess("up matching-2 matching-3").assertSuccess();
+
+    waitForProblem("may be an old copy after a restart; start matching-1");
+    commands.runInProcess("up").assertSuccess();
+    submitTrades();
+    commands.assertAuditPasses();
+  }
+
+  @Test
+  void shouldWaitForTrustWhenOneNodeIsDeadAndAnotherReboots() throws Exception {
     stopNodes("matching-1", "matching-2");
+    rebootMachine();
     commands.runInProcess("up matching-2").assertSuccess();
     waitForProblem("start matching-1, or run 'rivanne trust matching-2'");
 
@@ -197,6 +231,7 @@ class RecoveryProcedureTest extends UpFixture {
 
     editClusterFile("trust_restarted_disk", true);
     stopNodes("matching-2");
+    rebootMachine();
     commands.runInProcess("up matching-2").assertSuccess();
     submitTrades();
   }
@@ -264,6 +299,16 @@ class RecoveryProcedureTest extends UpFixture {
 
   private void stopNodes(String... names) throws InterruptedException {
     new NodeProcesses(getCluster()).stopNodes(List.of(names));
+  }
+
+  private void killNodes(String... names) {
+    for (JsonNode node : commands.runInProcess("status --format json").parseJson().get("nodes")) {
+      if (List.of(names).contains(node.get("name").asText())) {
+        ProcessHandle process = ProcessHandle.of(node.get("pid").asLong()).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().join();
+      }
+    }
   }
 
   private void wipeNodes(String... names) throws IOException, InterruptedException {

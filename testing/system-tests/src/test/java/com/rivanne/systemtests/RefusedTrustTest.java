@@ -28,6 +28,7 @@ class RefusedTrustTest extends UpFixture {
     submitOrders("last");
     commands.runInProcess("down").assertSuccess();
     Files.delete(snapshotFile);
+    rebootMachine();
     commands.runInProcess("up matching-2").assertSuccess();
 
     CommandOutput output = commands.runInProcess("trust matching-2");

@@ -1,6 +1,9 @@
 package com.rivanne.systemtests;
 
+import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.ClusterFileReader;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +28,19 @@ abstract class UpFixture {
   void stopCluster() {
     commands.runInProcess("down");
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+
+  /** Deletes the nodes' sync records, which is all that a reboot changes for a stopped node. */
+  void rebootMachine() throws IOException {
+    var cluster = new ClusterDirectory(commands.clusterDirectory());
+    String prefix = ClusterFileReader.readDeployment(cluster).config().clusterId().toString();
+    Path parent = Path.of(System.getenv().getOrDefault("RUNTIME_DIRECTORY", "/dev/shm"));
+    Path records = parent.resolve("rivanne-sync-" + Files.getAttribute(directory, "unix:uid"));
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(records, prefix + "-*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
   }
 
   Path writeOrderFile(String rows) throws IOException {

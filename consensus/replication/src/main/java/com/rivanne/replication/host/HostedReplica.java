@@ -7,7 +7,6 @@ import com.rivanne.raft.Message;
 import com.rivanne.raft.Placement;
 import com.rivanne.raft.RaftConfig;
 import com.rivanne.raft.RaftReplica;
-import com.rivanne.raft.Trust;
 import com.rivanne.replication.GroupPolicy;
 import com.rivanne.replication.HeapUsage;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;

@@ -51,7 +51,9 @@ public final class RecoveredGroup {
         resetIndex = record.index();
       }
       case RELEASE -> removeEntriesBefore(record.index());
-      case OWNER, LINEAGE -> throw new IllegalArgumentException("a record of type " + record.type() + " belongs to no group");
+      case OWNER, LINEAGE ->
+          throw new IllegalArgumentException(
+              "a record of type " + record.type() + " belongs to no group");
     }
   }
 

@@ -1,8 +1,8 @@
 package com.rivanne.storage.wal;
 
-import com.rivanne.storage.SyncRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.SyncRecord;
 import com.rivanne.storage.wal.SegmentReader.Batch;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

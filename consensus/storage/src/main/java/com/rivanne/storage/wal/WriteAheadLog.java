@@ -1,10 +1,9 @@
 package com.rivanne.storage.wal;
 
-import com.rivanne.storage.SyncRecord;
-import org.jspecify.annotations.Nullable;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
+import com.rivanne.storage.SyncRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log that all Raft groups of a node share. Thread-safe.

@@ -1,10 +1,10 @@
 package com.rivanne.testkit.disk;
 
-import com.rivanne.storage.SyncRecord;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
+import com.rivanne.storage.SyncRecord;
 import java.util.List;
 
 /** A directory of a {@link MemoryDisk}, identified by the prefix of its files' paths. */

@@ -1,9 +1,9 @@
 package com.rivanne.testkit.disk;
 
-import com.rivanne.storage.SyncRecord;
-import java.nio.ByteBuffer;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.StorageException;
+import com.rivanne.storage.SyncRecord;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
