@@ -13,22 +13,21 @@ import com.rivanne.transport.EventLoop;
  * tracker's state to that of a connection.
  */
 final class AnswerBatch {
-  private static final int CAPACITY = 64;
+  private static final int CAPACITY = 128;
 
   // The words of a fill.
-  private static final int KEY = 0;
-  private static final int ORDER_ID = 1;
-  private static final int INSTRUMENT_ID = 2;
-  private static final int QUANTITY = 3;
-  private static final int REMAINING_QUANTITY = 4;
-  private static final int EPOCH = 5;
-  private static final int AGGRESSOR_FLAG = 6;
-  private static final int FILL_WORDS = 7;
+  private static final int ORDER_ID = 0;
+  private static final int INSTRUMENT_ID = 1;
+  private static final int QUANTITY = 2;
+  private static final int REMAINING_QUANTITY = 3;
+  private static final int EPOCH = 4;
+  private static final int AGGRESSOR_FLAG = 5;
+  private static final int FILL_WORDS = 6;
 
-  // The words of a result that follow its key and order ID.
-  private static final int REASON_CODE = 2;
-  private static final int RECONNECTED_FLAG = 3;
-  private static final int RESULT_WORDS = 4;
+  // The words of a result that follow its order ID.
+  private static final int REASON_CODE = 1;
+  private static final int RECONNECTED_FLAG = 2;
+  private static final int RESULT_WORDS = 3;
 
   private final EventLoop loop;
   private final RequestTracker tracker;
@@ -36,10 +35,12 @@ final class AnswerBatch {
   private final DeferredTask checkTask;
 
   private final long[] results = new long[RESULT_WORDS * CAPACITY];
+  private final long[] resultKeys = new long[CAPACITY];
   private int resultCount;
   private final long[] fills = new long[FILL_WORDS * CAPACITY];
   private final UnsettledFills[] fillDestinations = new UnsettledFills[CAPACITY];
   private final int[] aggressorIndexes = new int[CAPACITY];
+  private final long[] fillKeys = new long[CAPACITY];
   private int fillCount;
 
   AnswerBatch(EventLoop loop, RequestTracker tracker, Measurements measurements) {
@@ -51,7 +52,7 @@ final class AnswerBatch {
 
   void addResult(long requestKey, Reason reason, long orderId, boolean reconnected) {
     int offset = RESULT_WORDS * resultCount;
-    results[offset + KEY] = requestKey;
+    resultKeys[resultCount] = requestKey;
     results[offset + ORDER_ID] = orderId;
     results[offset + REASON_CODE] = reason.getCode();
     results[offset + RECONNECTED_FLAG] = reconnected ? 1 : 0;
@@ -64,7 +65,7 @@ final class AnswerBatch {
   /** Adds a copy of {@code fill}, which goes on to {@code destination} if it is aggressive. */
   void addFill(ExecutionReport fill, UnsettledFills destination) {
     int offset = FILL_WORDS * fillCount;
-    fills[offset + KEY] = tracker.findOrderKey(fill);
+    fillKeys[fillCount] = tracker.findOrderKey(fill);
     fills[offset + ORDER_ID] = fill.getOrderId();
     fills[offset + INSTRUMENT_ID] = fill.getInstrumentId();
     fills[offset + QUANTITY] = fill.getQuantity();
@@ -83,12 +84,8 @@ final class AnswerBatch {
       return;
     }
     long nowNs = loop.getTimeNs();
-    for (int index = 0; index < fillCount; index++) {
-      tracker.prefetchOrder(fills[FILL_WORDS * index + KEY]);
-    }
-    for (int index = 0; index < resultCount; index++) {
-      tracker.prefetchRequest(results[RESULT_WORDS * index + KEY]);
-    }
+    tracker.prefetchOrders(fillKeys, fillCount);
+    tracker.prefetchRequests(resultKeys, resultCount);
     // In this order, a cancel that is accepted after its order's last fill is always detected.
     measureFills(checkFills(), nowNs);
     checkResults(nowNs);
@@ -100,7 +97,7 @@ final class AnswerBatch {
     for (int index = 0; index < fillCount; index++) {
       int offset = FILL_WORDS * index;
       if (tracker.recordFill(
-          fills[offset + KEY],
+          fillKeys[index],
           fills[offset + ORDER_ID],
           (int) fills[offset + INSTRUMENT_ID],
           fills[offset + QUANTITY],
@@ -116,7 +113,7 @@ final class AnswerBatch {
   private void measureFills(int aggressorCount, long nowNs) {
     for (int position = 0; position < aggressorCount; position++) {
       int index = aggressorIndexes[position];
-      long key = fills[FILL_WORDS * index + KEY];
+      long key = fillKeys[index];
       int phaseIndex = tracker.getPhaseIndex(key);
       measurements.recordFill(phaseIndex);
       fillDestinations[index].addFill(
@@ -125,13 +122,11 @@ final class AnswerBatch {
   }
 
   private void checkResults(long nowNs) {
-    for (int index = 0; index < resultCount; index++) {
-      tracker.prefetchTarget(results[RESULT_WORDS * index + KEY]);
-    }
+    tracker.prefetchTargets(resultKeys, resultCount);
     int firstResultCount = 0;
     for (int index = 0; index < resultCount; index++) {
       int offset = RESULT_WORDS * index;
-      long key = results[offset + KEY];
+      long key = resultKeys[index];
       Reason reason = Reason.fromCode((int) results[offset + REASON_CODE]);
       if (tracker.recordResult(key, reason, results[offset + ORDER_ID])) {
         firstResultCount++;

@@ -18,18 +18,20 @@ import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.DeferredTask;
 import java.util.Arrays;
 import java.util.function.Function;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** One client session, which sends for a set of firms and receives their fills and nets. */
 final class LoadConnection implements SessionListener {
+  private static final int INITIAL_DUE_CAPACITY = 8;
+
   private final WorkerContext context;
   private final FirmSet firms;
   private final Runnable onFirstLogon;
   private final UnsettledFills unsettledFills;
   private final long[] openEpochByShard;
   private final ClientSession session;
-  private final LongArrayList dueKeys = new LongArrayList();
+  private long[] dueKeys = new long[INITIAL_DUE_CAPACITY];
+  private int dueCount;
   private final DeferredTask submitTask;
   // Null while no request waits for its shard.
   private @Nullable ShardBacklogs backlogs;
@@ -74,10 +76,12 @@ final class LoadConnection implements SessionListener {
 
   /** Queues the request with {@code key} for the session's next write. */
   void addDueRequest(long key) {
-    if (dueKeys.isEmpty()) {
+    if (dueCount == 0) {
       session.requestRunBeforeWrite(submitTask);
+    } else if (dueCount == dueKeys.length) {
+      dueKeys = Arrays.copyOf(dueKeys, 2 * dueCount);
     }
-    dueKeys.addLong(key);
+    dueKeys[dueCount++] = key;
   }
 
   @Override
@@ -184,11 +188,9 @@ final class LoadConnection implements SessionListener {
         backlogs = null;
       }
     }
-    for (int index = 0; index < dueKeys.size(); index++) {
-      context.tracker().prefetchTerms(dueKeys.getLong(index));
-    }
-    for (int index = 0; index < dueKeys.size() && !session.isClosed(); index++) {
-      long key = dueKeys.getLong(index);
+    context.tracker().prefetchRequests(dueKeys, dueCount);
+    for (int index = 0; index < dueCount && !session.isClosed(); index++) {
+      long key = dueKeys[index];
       int shard = context.tracker().getShard(key);
       if (session.isWritable(shard)) {
         submitRequest(key);
@@ -199,7 +201,7 @@ final class LoadConnection implements SessionListener {
         backlogs.addKey(shard, key);
       }
     }
-    dueKeys.clear();
+    dueCount = 0;
   }
 
   private void submitRequest(long key) {

@@ -11,7 +11,7 @@ final class ArrivalSchedule {
   private final long startNs;
   private final long endNs;
   private final double meanGapNs;
-  private final SplittableRandom random;
+  private final ExponentialSampler gaps;
   private final double periodNs;
   private final double burstNs;
   // The rates outside and inside a microburst, as multiples of the mean rate.
@@ -25,7 +25,7 @@ final class ArrivalSchedule {
     this.startNs = startNs;
     this.endNs = endNs;
     this.meanGapNs = 1e9 / rate;
-    this.random = random;
+    gaps = new ExponentialSampler(random);
     periodNs = microbursts.periodMs() * 1e6;
     burstNs = microbursts.durationMs() * 1e6;
     baseFactor = periodNs / (periodNs + burstNs * (microbursts.factor() - 1));
@@ -54,7 +54,7 @@ final class ArrivalSchedule {
   }
 
   void advanceArrival() {
-    uniformTimeNs += random.nextExponential() * meanGapNs;
+    uniformTimeNs += gaps.drawValue(1) * meanGapNs;
     double elapsedNs = baseFactor == 1 ? uniformTimeNs : computeBurstyTimeNs();
     nextNs = startNs + Math.min((long) elapsedNs, endNs - startNs);
   }

@@ -49,10 +49,10 @@ final class OpenOrders {
     return orderCount;
   }
 
-  /** Opens the order of a new record. */
-  void addOrder(int slot) {
-    table.setValue(slot, GENERATION, 1L << LIVE_BIT);
+  /** Counts a new order, and returns the {@link RequestTable#GENERATION} of its record. */
+  long addOrder() {
     orderCount++;
+    return 1L << LIVE_BIT;
   }
 
   int testOpen(int slot) {
@@ -71,18 +71,25 @@ final class OpenOrders {
     return isFound != 0 ? slot : NO_SLOT;
   }
 
+  /** As {@link #findOrder} for a {@code key} whose order is almost always open. */
+  boolean isOpen(long key) {
+    int slot = table.getSlot(key);
+    return table.getLong(slot, KEY) == key
+        && table.getLong(slot, GENERATION) > shardWords[getShardOffset(slot) + LAST_EXPIRED];
+  }
+
   /** Notes the acceptance of a new order, which may serve as a barrier. */
   void onOrderAccepted(int slot, long orderId) {
     int offset = getShardOffset(slot);
     long sequence = OrderIds.getReportSequence(orderId);
-    long counter = RequestKeys.getCounter(table.getLong(slot, KEY));
-    int isAfterClosing = Flags.testGreater(counter, shardWords[offset + CLOSING_COUNTER]);
     shardWords[offset + HIGHEST_ACCEPTED_SEQUENCE] =
         Math.max(shardWords[offset + HIGHEST_ACCEPTED_SEQUENCE], sequence);
-    shardWords[offset + BARRIER_SEQUENCE] =
-        Math.min(
-            shardWords[offset + BARRIER_SEQUENCE],
-            Flags.selectValue(isAfterClosing, sequence, NO_BARRIER));
+    // Sequences rise, so this rarely holds once a generation has a barrier.
+    if (sequence < shardWords[offset + BARRIER_SEQUENCE]
+        && RequestKeys.getCounter(table.getLong(slot, KEY))
+            > shardWords[offset + CLOSING_COUNTER]) {
+      shardWords[offset + BARRIER_SEQUENCE] = sequence;
+    }
   }
 
   /** Keeps an order open only for the fills in transit. Does nothing unless it is live. */
@@ -92,14 +99,14 @@ final class OpenOrders {
     long current = shardWords[offset + LAST_EXPIRED] + 2;
     int ends = flag & (int) (generation >>> LIVE_BIT);
     shardWords[offset + getCountWord(current)] += ends;
-    table.setValue(slot, GENERATION, Flags.selectValue(ends, current, generation));
+    table.addValue(slot, GENERATION, -ends & (current - generation));
   }
 
   /** Removes an open order that can have no further fill. */
   void removeOrder(int slot, int flag) {
     long generation = table.getLong(slot, GENERATION);
     shardWords[getShardOffset(slot) + getCountWord(generation)] -= flag;
-    table.setValue(slot, GENERATION, Flags.selectValue(flag, 0, generation));
+    table.addValue(slot, GENERATION, -flag & -generation);
     orderCount -= flag;
   }
 

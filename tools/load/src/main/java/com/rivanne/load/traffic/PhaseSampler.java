@@ -24,6 +24,7 @@ final class PhaseSampler {
   private final BufferedSampler[] senders;
   private final BufferedSampler instruments;
   private final BufferedSampler templates;
+  private final ExponentialSampler passiveOffsets;
   private final double trendTicksPerNs;
   private final double meanPassiveOffsetTicks;
   private final int aggressiveOffsetTicks;
@@ -42,6 +43,7 @@ final class PhaseSampler {
     instruments = new BufferedSampler(plan.getInstruments(), random);
     senders = new BufferedSampler[] {makers, takers};
     templates = createTemplateSampler();
+    passiveOffsets = new ExponentialSampler(random);
     trendTicksPerNs = flow.prices().trendTicksPerS() * 1e-9;
     meanPassiveOffsetTicks = flow.prices().meanPassiveOffsetTicks();
     aggressiveOffsetTicks = flow.prices().aggressiveOffsetTicks();
@@ -96,9 +98,10 @@ final class PhaseSampler {
   long drawPriceTicks(int template, int sellFlag, long scheduledNs) {
     long midTicks =
         (long) (plan.getInitialMidTicks() + trendTicksPerNs * (double) (scheduledNs - startNs));
-    long passiveTicks = -1 - (long) (random.nextExponential() * meanPassiveOffsetTicks);
-    long ticksPastMid =
-        Flags.selectValue(RequestTemplate.testTaker(template), aggressiveOffsetTicks, passiveTicks);
+    int takerFlag = RequestTemplate.testTaker(template);
+    long passiveTicks =
+        -1 - (long) (passiveOffsets.drawValue(1 - takerFlag) * meanPassiveOffsetTicks);
+    long ticksPastMid = Flags.selectValue(takerFlag, aggressiveOffsetTicks, passiveTicks);
     return Math.clamp(midTicks + (1 - 2L * sellFlag) * ticksPastMid, 1, MAX_PRICE_TICKS);
   }
 

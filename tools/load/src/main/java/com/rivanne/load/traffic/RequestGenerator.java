@@ -175,11 +175,12 @@ public final class RequestGenerator {
     int quantity = phase.drawQuantity(template);
     int shard = referenceData.getShard(instrumentId);
     long key = tracker.issueKey(phase.drawSender(template));
-    int slot = table.createRecord(key);
-    table.setValue(slot, QUANTITY, quantity);
-    table.setValue(slot, PRICE_TICKS, priceTicks * RequestTemplate.testPriced(template));
-    table.setValue(slot, ATTRIBUTES, RequestTemplate.getAttributes(template));
-    setSchedule(slot, orderPhaseIndex, instrumentId, shard, scheduledNs);
+    long terms =
+        packTerms(
+            orderPhaseIndex,
+            RequestTemplate.getAttributes(template),
+            priceTicks * RequestTemplate.testPriced(template));
+    int slot = tracker.addRequest(key, instrumentId, shard, quantity, terms, scheduledNs);
     tracker.trackOrder(slot, RequestTemplate.testImmediate(template));
     sendFirstAttempt(key, scheduledNs, phase);
   }
@@ -190,28 +191,27 @@ public final class RequestGenerator {
     int shard = table.getInt(targetSlot, SHARD);
     int firm = RequestKeys.getFirm(table.getLong(targetSlot, KEY));
     long key = tracker.issueKey(phase.getSender(firm));
-    int slot = table.createRecord(key);
-    setSchedule(slot, phaseIndex, instrumentId, shard, scheduledNs);
-    tracker.trackTarget(slot, targetSlot);
-    if (RequestTemplate.isReplace(template)) {
+    boolean isReplace = RequestTemplate.isReplace(template);
+    int quantity = 0;
+    long terms = packTerms(phaseIndex, CANCEL_ATTRIBUTES, 0);
+    if (isReplace) {
       message.setAttributes(table.getInt(targetSlot, ATTRIBUTES)).setAction(Action.REPLACE);
-      int sells = message.getSide().getCode();
-      table.setValue(slot, ATTRIBUTES, message.getAttributes());
-      table.setValue(slot, PRICE_TICKS, phase.drawPriceTicks(template, sells, scheduledNs));
-      table.setValue(slot, QUANTITY, phase.drawQuantity(template));
+      long priceTicks = phase.drawPriceTicks(template, message.getSideCode(), scheduledNs);
+      terms = packTerms(phaseIndex, message.getAttributes(), priceTicks);
+      quantity = phase.drawQuantity(template);
+    }
+    int slot = tracker.addRequest(key, instrumentId, shard, quantity, terms, scheduledNs);
+    tracker.trackTarget(slot, targetSlot);
+    if (isReplace) {
       tracker.trackReplace(slot, targetSlot);
-    } else {
-      table.setValue(slot, ATTRIBUTES, CANCEL_ATTRIBUTES);
     }
     sendFirstAttempt(key, scheduledNs, phase);
   }
 
-  private void setSchedule(
-      int slot, int requestPhaseIndex, int instrumentId, int shard, long scheduledNs) {
-    table.setValue(slot, PHASE_INDEX, requestPhaseIndex);
-    table.setValue(slot, SCHEDULED_NS, scheduledNs);
-    table.setValue(slot, INSTRUMENT_ID, instrumentId);
-    table.setValue(slot, SHARD, shard);
+  private static long packTerms(int requestPhaseIndex, int attributes, long priceTicks) {
+    return PHASE_INDEX.packValue(requestPhaseIndex)
+        | ATTRIBUTES.packValue(attributes)
+        | PRICE_TICKS.packValue(priceTicks);
   }
 
   private void sendFirstAttempt(long key, long scheduledNs, PhaseSampler phase) {

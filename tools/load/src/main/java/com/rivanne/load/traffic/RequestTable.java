@@ -12,6 +12,11 @@ final class RequestTable {
 
   /** The position of an unsigned value within a record. The JIT compiler folds these constants. */
   record Field(int word, int shift, int bitCount) {
+    /** Returns {@code value}, which must fit this field, at its position in its word. */
+    long packValue(long value) {
+      return value << shift;
+    }
+
     private long getMask() {
       return -1L >>> (Long.SIZE - bitCount);
     }
@@ -55,7 +60,7 @@ final class RequestTable {
   private long[] words;
   private int slotMask;
 
-  // Keeps the JIT compiler from removing the loads of prefetchRecord.
+  // Keeps the JIT compiler from removing the loads of the prefetch methods.
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
@@ -97,19 +102,66 @@ final class RequestTable {
     words[getOffset(slot) + field.word] += change << field.shift;
   }
 
-  /** Overwrites the slot of {@code key} with a record whose other fields are 0, and returns it. */
-  int createRecord(long key) {
+  /**
+   * Overwrites the slot of {@code key} with a record, and returns it. {@code state} and {@code
+   * terms} are the words of {@link #GENERATION} and {@link #PRICE_TICKS}. Other fields are 0.
+   */
+  int createRecord(long key, int quantity, long state, long terms, long scheduledNs) {
     int slot = getSlot(key);
-    for (int word = 0; word < RECORD_WORDS; word++) {
-      words[getOffset(slot) + word] = 0;
-    }
-    setValue(slot, KEY, key);
+    int offset = getOffset(slot);
+    long[] target = words;
+    target[offset + KEY.word] = key;
+    target[offset + PRICE_TICKS.word] = terms;
+    target[offset + QUANTITY.word] = quantity;
+    target[offset + ORDER_ID.word] = 0;
+    target[offset + SUCCESSOR_KEY.word] = 0;
+    target[offset + GENERATION.word] = state;
+    target[offset + SCHEDULED_NS.word] = scheduledNs;
+    target[offset + ORIGINAL_KEY.word] = 0;
     return slot;
   }
 
   /** Loads a record into the CPU cache. The misses of consecutive calls overlap. */
   void prefetchRecord(int slot) {
     prefetchSink += words[getOffset(slot)] + words[getOffset(slot) + RECORD_WORDS - 1];
+  }
+
+  /**
+   * Loads the records of the first {@code keyCount} of {@code keys} into the CPU cache, through
+   * {@code lastField}. The fewer instructions the loop has, the more of its misses overlap.
+   */
+  void prefetchRecords(long[] keys, int keyCount, Field lastField) {
+    long[] source = words;
+    int indexMask = source.length - 1;
+    long sum = 0;
+    for (int index = 0; index < keyCount; index++) {
+      int offset = getOffset((int) keys[index]);
+      sum += source[offset & indexMask] + source[(offset + lastField.word) & indexMask];
+    }
+    prefetchSink = sum;
+  }
+
+  /** Like {@link #prefetchRecords}, for the {@link #ORIGINAL_KEY} of each record. */
+  void prefetchOriginals(long[] keys, int keyCount) {
+    long[] source = words;
+    int indexMask = source.length - 1;
+    long sum = 0;
+    for (int index = 0; index < keyCount; index++) {
+      long key = source[(getOffset((int) keys[index]) + ORIGINAL_KEY.word) & indexMask];
+      int offset = getOffset((int) key);
+      sum += source[offset & indexMask] + source[(offset + GENERATION.word) & indexMask];
+    }
+    prefetchSink = sum;
+  }
+
+  /** Like {@link #prefetchRecords}, for consecutive keys. */
+  void prefetchRange(long firstKey, int keyCount) {
+    long[] source = words;
+    long sum = 0;
+    for (int index = 0; index < keyCount; index++) {
+      sum += source[(getOffset((int) firstKey + index) + RECORD_WORDS - 1) & (source.length - 1)];
+    }
+    prefetchSink = sum;
   }
 
   private static int getOffset(int slot) {

@@ -1,5 +1,6 @@
 package com.rivanne.load.traffic;
 
+import static com.rivanne.load.traffic.RequestTable.GENERATION;
 import static com.rivanne.load.traffic.RequestTable.ATTRIBUTES;
 import static com.rivanne.load.traffic.RequestTable.FILLED_QUANTITY;
 import static com.rivanne.load.traffic.RequestTable.HAS_RESULT;
@@ -47,7 +48,7 @@ import org.agrona.BitUtil;
  * and then until the next request is generated.
  */
 public final class RequestTracker {
-  private static final int SCANNED_SLOT_COUNT = 64;
+  private static final int SCANNED_SLOT_COUNT = 256;
   private static final int MIN_CAPACITY = 1 << 14;
   private static final int MAX_INITIAL_CAPACITY = 1 << 23;
 
@@ -78,10 +79,6 @@ public final class RequestTracker {
   // Of the pending attempts, those that are the first of their request.
   private int backlogCount;
   private int peakTrackedCount;
-
-  // Keeps the JIT compiler from removing the load of prefetchTerms.
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
 
   public RequestTracker(TrafficPlan plan, FirmSet firms, Violations violations) {
     this.referenceData = plan.getReferenceData();
@@ -178,26 +175,20 @@ public final class RequestTracker {
     return isFirst;
   }
 
-  /** Loads a request into the CPU cache. The misses of consecutive calls overlap. */
-  public void prefetchRequest(long key) {
-    table.prefetchRecord(table.getSlot(key));
+  /** Loads the requests of the first {@code keyCount} of {@code keys} into the CPU cache. */
+  public void prefetchRequests(long[] keys, int keyCount) {
+    table.prefetchRecords(keys, keyCount, PRICE_TICKS);
   }
 
-  /** Like {@link #prefetchRequest}, for all that {@link #readRequest} needs. */
-  public void prefetchTerms(long key) {
-    prefetchRequest(key);
-    prefetchSink += tickSizes[table.getInt(table.getSlot(key), INSTRUMENT_ID)];
+  /** Like {@link #prefetchRequests}, for all that {@link #recordFill} needs. */
+  public void prefetchOrders(long[] keys, int keyCount) {
+    table.prefetchRecords(keys, keyCount, GENERATION);
+    restingOrders.prefetchOrders(keys, keyCount);
   }
 
-  /** Like {@link #prefetchRequest}, for all that {@link #recordFill} needs. */
-  public void prefetchOrder(long key) {
-    prefetchRequest(key);
-    restingOrders.prefetchOrder(table.getSlot(key));
-  }
-
-  /** Like {@link #prefetchRequest}, for the order that a cancel or replace names. */
-  public void prefetchTarget(long key) {
-    prefetchRequest(table.getLong(table.getSlot(key), ORIGINAL_KEY));
+  /** Like {@link #prefetchRequests}, for the orders that cancels and replaces name. */
+  public void prefetchTargets(long[] keys, int keyCount) {
+    table.prefetchOriginals(keys, keyCount);
   }
 
   /** Returns the key that {@link #recordFill} takes for {@code fill}. */
@@ -215,8 +206,8 @@ public final class RequestTracker {
     boolean isFirst = !table.isSet(slot, HAS_RESULT);
     if (isFirst) {
       backlogCount--;
-      table.setValue(slot, HAS_RESULT, 1);
-      table.setValue(slot, REASON_CODE, reason.getCode());
+      table.addValue(slot, HAS_RESULT, 1);
+      table.addValue(slot, REASON_CODE, reason.getCode());
       recordOrderId(slot, orderId);
       applyOutcome(slot, reason, orderId);
     } else if ((table.getInt(slot, REASON_CODE) != reason.getCode()
@@ -233,14 +224,15 @@ public final class RequestTracker {
   /** Checks one side of a fill, and returns whether its order is an open one of this run. */
   public boolean recordFill(
       long key, long orderId, int instrumentId, long quantity, long remainingQuantity) {
-    int slot = openOrders.findOrder(key);
-    if (slot == NO_SLOT) {
-      if (key != RequestKeys.NONE) {
-        violations.addViolation(
-            describeRequest(key) + " was filled after it had ended, as order " + orderId);
-      }
+    if (key == RequestKeys.NONE) {
       return false;
     }
+    if (!openOrders.isOpen(key)) {
+      violations.addViolation(
+          describeRequest(key) + " was filled after it had ended, as order " + orderId);
+      return false;
+    }
+    int slot = table.getSlot(key);
     recordOrderId(slot, orderId);
     long filledQuantity = table.getLong(slot, FILLED_QUANTITY) + quantity;
     long expectedQuantity = table.getLong(slot, QUANTITY) - filledQuantity;
@@ -323,6 +315,15 @@ public final class RequestTracker {
     return keys.issueKey(sender, freeCounters[freeCounterIndex++]);
   }
 
+  /**
+   * Creates the record of a request, and returns its slot. {@code terms} is the word of {@link
+   * RequestTable#PRICE_TICKS}.
+   */
+  int addRequest(long key, int instrumentId, int shard, int quantity, long terms, long scheduledNs) {
+    long state = INSTRUMENT_ID.packValue(instrumentId) | SHARD.packValue(shard);
+    return table.createRecord(key, quantity, state, terms, scheduledNs);
+  }
+
   /** Makes the cancel or replace in {@code slot} name the order in {@code targetSlot}. */
   void trackTarget(int slot, int targetSlot) {
     restingOrders.removeOrder(targetSlot, 1);
@@ -336,10 +337,9 @@ public final class RequestTracker {
     trackOrder(slot, table.getInt(targetSlot, IS_IMMEDIATE));
   }
 
-  /** Expects fills for the order in {@code slot}. {@code immediateFlag} is one of {@link Flags}. */
+  /** Expects fills for the new record in {@code slot}. {@code immediateFlag} is one of {@link Flags}. */
   void trackOrder(int slot, int immediateFlag) {
-    openOrders.addOrder(slot);
-    table.setValue(slot, IS_IMMEDIATE, immediateFlag);
+    table.addValue(slot, GENERATION, openOrders.addOrder() | IS_IMMEDIATE.packValue(immediateFlag));
     restingOrders.addOrder(slot, 1 - immediateFlag);
   }
 
@@ -350,8 +350,9 @@ public final class RequestTracker {
     pendingCountByShard[table.getInt(slot, SHARD)]++;
   }
 
-  /** Has no branch, so that the cache misses of the records overlap. A free slot stays free. */
+  /** A free slot stays free. */
   private void scanSlots() {
+    table.prefetchRange(scannedCounter + 1, SCANNED_SLOT_COUNT);
     int count = 0;
     for (int distance = 1; distance <= SCANNED_SLOT_COUNT; distance++) {
       int slot = table.getSlot(scannedCounter + distance);

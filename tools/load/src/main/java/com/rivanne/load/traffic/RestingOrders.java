@@ -32,7 +32,7 @@ final class RestingOrders {
   private final int[] candidateSlots = new int[CANDIDATE_BLOCK_SIZE + Long.SIZE];
   private int candidateCount;
 
-  // Keeps the JIT compiler from removing the load of prefetchOrder.
+  // Keeps the JIT compiler from removing the loads of prefetchOrders.
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
@@ -55,8 +55,13 @@ final class RestingOrders {
     recentCount = Math.min(recentCount + flag, RECENT_CAPACITY - 1);
   }
 
-  void prefetchOrder(int slot) {
-    prefetchSink += bits[slot >>> WORD_SHIFT];
+  /** See {@link RequestTable#prefetchRecords}. */
+  void prefetchOrders(long[] keys, int keyCount) {
+    long sum = 0;
+    for (int index = 0; index < keyCount; index++) {
+      sum += bits[((int) keys[index] >>> WORD_SHIFT) & (bits.length - 1)];
+    }
+    prefetchSink = sum;
   }
 
   /** Does nothing if the order is absent, or if {@code flag} is 0. */

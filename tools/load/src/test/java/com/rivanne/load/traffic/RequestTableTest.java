@@ -9,7 +9,7 @@ class RequestTableTest {
   void shouldKeepARecordInAnySlotWhenATableWithUnusedSlotsGrows() {
     for (long key = 1; key <= 64; key++) {
       RequestTable table = new RequestTable(8);
-      table.setValue(table.createRecord(key), RequestTable.QUANTITY, 77);
+      table.createRecord(key, 77, 0, 0, 0);
 
       table.doubleCapacity();
       table.doubleCapacity();

@@ -52,7 +52,7 @@ class RestingOrdersTest {
 
   private void addOrders(int firstKey, int endKey) {
     for (int key = firstKey; key < endKey; key++) {
-      orders.addOrder(table.createRecord(key), 1);
+      orders.addOrder(table.createRecord(key, 0, 0, 0, 0), 1);
     }
   }
 }
