@@ -37,6 +37,10 @@ final class DeliveryScheduler {
     monitoredLinkCount += change;
   }
 
+  boolean hasMonitoredLinks() {
+    return monitoredLinkCount > 0;
+  }
+
   boolean hasSliceEnded() {
     if (monitoredLinkCount == 0 || loop.getTimeNs() - sliceStartNs <= SLICE_NS) {
       return false;

@@ -107,7 +107,7 @@ final class GatewayLink {
     maxHeartbeatIntervalNs =
         monitored ? MAX_MONITORED_HEARTBEAT_INTERVAL_NS : MAX_HEARTBEAT_INTERVAL_NS;
     loggedOffAtNs = resources.loop.getTimeNs();
-    resources.deliveries.addMonitoredLinkCount(monitored ? 1 : 0);
+    resources.addMonitoredLinkCount(monitored ? 1 : 0);
   }
 
   /** Returns whether a cancel-on-disconnect link has only just started to wait for a logon. */
@@ -350,7 +350,7 @@ final class GatewayLink {
   }
 
   void close() {
-    resources.deliveries.addMonitoredLinkCount(monitored && !closed ? -1 : 0);
+    resources.addMonitoredLinkCount(monitored && !closed ? -1 : 0);
     closed = true;
     dropConnection();
     dropStandby();

@@ -21,6 +21,7 @@ final class InFlightRequests {
   private static final int SLOT_BITS = 21;
   private static final int MAX_CAPACITY = 1 << SLOT_BITS;
   private static final int INITIAL_CAPACITY = 64;
+  private static final int RING_SLOTS_PER_REQUEST = 4;
 
   private static final int CORRELATION_ID = 0;
   // FREE, or the next slot plus one.
@@ -45,6 +46,8 @@ final class InFlightRequests {
   // Empty until a request has an extension.
   private long[] extensions = {};
   private int capacity = INITIAL_CAPACITY;
+  // New requests take the slots below this. After a backlog it shrinks, and fits the cache again.
+  private int ringSize = INITIAL_CAPACITY;
   private int requestCount;
   private int lastSlot;
 
@@ -160,17 +163,29 @@ final class InFlightRequests {
     }
   }
 
-  /** Returns the next free slot in ring order. At least half of the slots are free. */
+  /** Returns the next free slot in ring order. At least half of the ring's slots are free. */
   private int allocateSlot() {
-    if (++requestCount > capacity / 2) {
+    if (++requestCount > ringSize / 2) {
+      doubleRing();
+    }
+    int slot = lastSlot;
+    do {
+      if (++slot == ringSize) {
+        slot = 0;
+        ringSize = Math.max(Math.min(ringSize, RING_SLOTS_PER_REQUEST * requestCount), INITIAL_CAPACITY);
+      }
+    } while (links[LINK_WORDS * slot + NEXT] != FREE);
+    lastSlot = slot;
+    return slot;
+  }
+
+  private void doubleRing() {
+    ringSize = Math.min(2 * ringSize, MAX_CAPACITY);
+    if (ringSize > capacity) {
       capacity *= 2;
       links = Arrays.copyOf(links, LINK_WORDS * capacity);
       terms = Arrays.copyOf(terms, TERM_WORDS * capacity);
     }
-    do {
-      lastSlot = (lastSlot + 1) & (capacity - 1);
-    } while (links[LINK_WORDS * lastSlot + NEXT] != FREE);
-    return lastSlot;
   }
 
   private static int getTextOffset(int slot, int idIndex) {

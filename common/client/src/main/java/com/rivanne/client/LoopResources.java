@@ -24,8 +24,10 @@ final class LoopResources {
   private static final int MIN_RECONNECTS_PER_MS = 1;
   private static final int MAX_RECONNECT_DELAY_MS = 5_000;
 
-  // Spares most events a clock read.
-  private static final int EVENTS_PER_CLOCK_READ = 4;
+  // A listener may take 500 ms for each event. A gateway waits 2.5 s beyond the heartbeat interval
+  // of a cancel-on-disconnect session, and 10 s beyond that of another.
+  private static final int MONITORED_EVENTS_PER_CLOCK_READ = 4;
+  private static final int EVENTS_PER_CLOCK_READ = 16;
 
   final EventLoop loop;
   final MessageEncoder encoder = new MessageEncoder();
@@ -63,7 +65,7 @@ final class LoopResources {
 
   private final Map<Endpoint.ClientPort, GatewayActivity> activitiesByGateway = new HashMap<>();
   private final LongConsumer heartbeatFlusher;
-  private int eventCount;
+  private int eventsUntilClockRead = 1;
   private long iterationTimeNs;
   private boolean hasIterationTime;
   private final DeferredTask iterationEndTask;
@@ -92,13 +94,15 @@ final class LoopResources {
    * slow listener would delay the tick and its heartbeats beyond the gateway's timeout.
    */
   void recordEvent() {
-    if (++eventCount % EVENTS_PER_CLOCK_READ == 0) {
-      long nowNs = loop.getTimeNs();
-      if (nowNs - lastHeartbeatCheckNs > 2 * SessionGroup.TICK_NS) {
-        lastHeartbeatCheckNs = nowNs;
-        heartbeatFlusher.accept(nowNs);
-      }
+    if (--eventsUntilClockRead == 0) {
+      flushDueHeartbeats();
     }
+  }
+
+  /** Counts a cancel-on-disconnect link that has been opened (1) or closed (-1). */
+  void addMonitoredLinkCount(int change) {
+    deliveries.addMonitoredLinkCount(change);
+    eventsUntilClockRead = Math.min(eventsUntilClockRead, MONITORED_EVENTS_PER_CLOCK_READ);
   }
 
   /** Call at the end of each tick. */
@@ -114,5 +118,15 @@ final class LoopResources {
       iterationTimeNs = loop.getTimeNs();
     }
     return iterationTimeNs;
+  }
+
+  private void flushDueHeartbeats() {
+    eventsUntilClockRead =
+        deliveries.hasMonitoredLinks() ? MONITORED_EVENTS_PER_CLOCK_READ : EVENTS_PER_CLOCK_READ;
+    long nowNs = loop.getTimeNs();
+    if (nowNs - lastHeartbeatCheckNs > 2 * SessionGroup.TICK_NS) {
+      lastHeartbeatCheckNs = nowNs;
+      heartbeatFlusher.accept(nowNs);
+    }
   }
 }

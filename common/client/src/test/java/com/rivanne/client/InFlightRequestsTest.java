@@ -14,15 +14,16 @@ class InFlightRequestsTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
-  void shouldKeepInterleavedQueuesInOrderWhileItGrows() {
+  void shouldKeepInterleavedQueuesInOrderWhileItGrowsAndShrinks() {
     InFlightRequests requests = new InFlightRequests();
     long[] queues = {InFlightRequests.EMPTY_QUEUE, InFlightRequests.EMPTY_QUEUE};
     List<Queue<List<Object>>> expectedQueues = List.of(new ArrayDeque<>(), new ArrayDeque<>());
-    for (int step = 0; step < 20_000; step++) {
+    for (int step = 0; step < 100_000; step++) {
       int index = random.nextInt(queues.length);
       Queue<List<Object>> expected = expectedQueues.get(index);
-      // The first queue is often empty, and the second grows.
-      if (expected.isEmpty() || random.nextInt(5) < 2 + index) {
+      // The first queue is often empty. The second grows and drains in turn.
+      int growth = step % 50_000 < 20_000 ? index : 0;
+      if (expected.isEmpty() || random.nextInt(5) < 2 + growth) {
         PendingRequest pending = drawRequest();
         expected.add(listFields(pending));
         queues[index] =
