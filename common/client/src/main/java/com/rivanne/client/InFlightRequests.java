@@ -172,7 +172,8 @@ final class InFlightRequests {
     do {
       if (++slot == ringSize) {
         slot = 0;
-        ringSize = Math.max(Math.min(ringSize, RING_SLOTS_PER_REQUEST * requestCount), INITIAL_CAPACITY);
+        ringSize =
+            Math.max(Math.min(ringSize, RING_SLOTS_PER_REQUEST * requestCount), INITIAL_CAPACITY);
       }
     } while (links[LINK_WORDS * slot + NEXT] != FREE);
     lastSlot = slot;

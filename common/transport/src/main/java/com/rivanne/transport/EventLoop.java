@@ -18,6 +18,13 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time from an arbitrary origin. */
   long getTimeNs();
 
+  /**
+   * Returns the time at which the running task or read began, which spares a reading of the clock.
+   */
+  default long getStepTimeNs() {
+    return getTimeNs();
+  }
+
   /** Returns the microseconds since 1970 UTC by the host's clock, which may be set back. */
   long getWallTimeUs();
 

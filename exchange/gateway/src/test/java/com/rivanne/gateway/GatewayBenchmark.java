@@ -306,6 +306,11 @@ final class GatewayBenchmark {
     }
 
     @Override
+    public long getStepTimeNs() {
+      return sequence;
+    }
+
+    @Override
     public long getWallTimeUs() {
       return 0;
     }

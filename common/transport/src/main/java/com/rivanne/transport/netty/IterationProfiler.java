@@ -39,6 +39,15 @@ final class IterationProfiler {
     stepSource = source;
   }
 
+  /** Attributes the whole current step to {@code source}. */
+  void setStepSource(Object source) {
+    stepSource = source;
+  }
+
+  long getStepStartNs() {
+    return stepStartNs;
+  }
+
   /** Returns whether the current iteration has done any work. */
   boolean hasSteps() {
     return inIteration;

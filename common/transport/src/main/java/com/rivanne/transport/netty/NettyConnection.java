@@ -242,7 +242,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
 
   void runScheduledFlush() {
     while (!tasksBeforeFlush.isEmpty()) {
-      loop.runTask(tasksBeforeFlush.remove());
+      loop.runTaskInStep(tasksBeforeFlush.remove());
     }
     flushScheduled = false;
     flushFrames();
@@ -397,11 +397,11 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
 
   private void receiveBytes(ByteBuffer received) {
     try {
+      loop.beginStep(handler);
       if (peerKind == PeerKind.CLIENT) {
         closeIfAborted();
       }
       if (state == State.OPEN) {
-        loop.beginStep(handler);
         deliverFrames(received);
       }
     } catch (MalformedDataException exception) {
@@ -421,7 +421,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
 
   /** Linux delivers the bytes that preceded a reset, however long this process was paused. */
   private void closeIfAborted() {
-    long nowNs = loop.getTimeNs();
+    long nowNs = loop.getStepTimeNs();
     if (nowNs - lastReadTimeNs > STALE_INPUT_NS && Sockets.isAbandoned(channel, STALE_INPUT_NS)) {
       closeWithReason("aborted by peer");
     }

@@ -108,6 +108,11 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
+  public long getStepTimeNs() {
+    return profiler.hasSteps() ? profiler.getStepStartNs() : getTimeNs();
+  }
+
+  @Override
   public long getWallTimeUs() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
@@ -252,6 +257,12 @@ final class NettyEventLoop implements EventLoop {
   /** Runs application code, whose exceptions Netty would only log. */
   void runTask(Runnable task) {
     beginStep(task);
+    runTaskInStep(task);
+  }
+
+  /** As {@link #runTask}, as a part of the current step. */
+  void runTaskInStep(Runnable task) {
+    profiler.setStepSource(task);
     try {
       task.run();
     } catch (Throwable failure) {

@@ -50,7 +50,7 @@ final class PendingBatch {
     records.clear();
     shard = newShard;
     creationTick = tick;
-    creationTimeNs = context.loop().getTimeNs();
+    creationTimeNs = context.loop().getStepTimeNs();
     requestCount = 0;
     resultCount = 0;
     abandoned = false;
@@ -174,12 +174,12 @@ final class PendingBatch {
 
   void markSent(long batchNumber) {
     number = batchNumber;
-    sendTimeNs = context.loop().getTimeNs();
+    sendTimeNs = context.loop().getStepTimeNs();
   }
 
   /** Counts {@code answeredCount} requests as answered by their shard now. */
   void recordLatency(int answeredCount) {
-    long nowNs = context.loop().getTimeNs();
+    long nowNs = context.loop().getStepTimeNs();
     context.activity().recordBatch(shard, answeredCount, nowNs - creationTimeNs);
     context.activity().recordHop(Hop.GATEWAY_QUEUE, sendTimeNs - creationTimeNs, answeredCount);
     context.activity().recordHop(Hop.SHARD_ROUND_TRIP, nowNs - sendTimeNs, answeredCount);

@@ -6,8 +6,6 @@ import static com.rivanne.load.traffic.RequestTable.KEY;
 import static com.rivanne.load.traffic.RequestTable.NO_SLOT;
 import static com.rivanne.load.traffic.RequestTable.PHASE_INDEX;
 import static com.rivanne.load.traffic.RequestTable.PRICE_TICKS;
-import static com.rivanne.load.traffic.RequestTable.QUANTITY;
-import static com.rivanne.load.traffic.RequestTable.SCHEDULED_NS;
 import static com.rivanne.load.traffic.RequestTable.SHARD;
 
 import com.rivanne.protocol.Action;

@@ -1,8 +1,8 @@
 package com.rivanne.load.traffic;
 
-import static com.rivanne.load.traffic.RequestTable.GENERATION;
 import static com.rivanne.load.traffic.RequestTable.ATTRIBUTES;
 import static com.rivanne.load.traffic.RequestTable.FILLED_QUANTITY;
+import static com.rivanne.load.traffic.RequestTable.GENERATION;
 import static com.rivanne.load.traffic.RequestTable.HAS_RESULT;
 import static com.rivanne.load.traffic.RequestTable.INSTRUMENT_ID;
 import static com.rivanne.load.traffic.RequestTable.IS_IMMEDIATE;
@@ -319,7 +319,8 @@ public final class RequestTracker {
    * Creates the record of a request, and returns its slot. {@code terms} is the word of {@link
    * RequestTable#PRICE_TICKS}.
    */
-  int addRequest(long key, int instrumentId, int shard, int quantity, long terms, long scheduledNs) {
+  int addRequest(
+      long key, int instrumentId, int shard, int quantity, long terms, long scheduledNs) {
     long state = INSTRUMENT_ID.packValue(instrumentId) | SHARD.packValue(shard);
     return table.createRecord(key, quantity, state, terms, scheduledNs);
   }
@@ -337,7 +338,10 @@ public final class RequestTracker {
     trackOrder(slot, table.getInt(targetSlot, IS_IMMEDIATE));
   }
 
-  /** Expects fills for the new record in {@code slot}. {@code immediateFlag} is one of {@link Flags}. */
+  /**
+   * Expects fills for the new record in {@code slot}. {@code immediateFlag} is one of {@link
+   * Flags}.
+   */
   void trackOrder(int slot, int immediateFlag) {
     table.addValue(slot, GENERATION, openOrders.addOrder() | IS_IMMEDIATE.packValue(immediateFlag));
     restingOrders.addOrder(slot, 1 - immediateFlag);
