@@ -1,6 +1,5 @@
 package com.rivanne.settlement;
 
-import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
 /**
@@ -54,16 +53,16 @@ public final class DeltaNetter {
 
   private void decodeFills(ShardDelta delta) {
     ensureFillCapacity(delta.fillCount());
-    ByteReader reader = new ByteReader(delta.fills().getArray(), 0, delta.fills().getLength());
+    long[] fills = delta.fills();
     long digest = 0;
     int firmBits = 0;
     maxInstrumentId = 0;
     for (int fill = 0; fill < delta.fillCount(); fill++) {
-      int instrumentId = reader.readVarInt();
-      int buyFirm = ByteReader.toInt(reader.readVarLongPair());
-      int sellFirm = ByteReader.toInt(reader.getSecondValue());
-      long price = reader.readVarLongPair();
-      long quantity = reader.getSecondValue();
+      int instrumentId = FillWords.getInstrumentId(fills, fill);
+      int buyFirm = FillWords.getBuyFirm(fills, fill);
+      int sellFirm = FillWords.getSellFirm(fills, fill);
+      long price = FillWords.getPrice(fills, fill);
+      long quantity = FillWords.getQuantity(fills, fill);
       digest += NetsDigest.digestFill(instrumentId, buyFirm, sellFirm, quantity, price * quantity);
       instrumentIds[fill] = instrumentId;
       cashTransfers[2 * fill] = ((long) buyFirm << Integer.SIZE) | sellFirm;

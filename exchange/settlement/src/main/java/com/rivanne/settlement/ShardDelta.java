@@ -9,33 +9,22 @@ import com.rivanne.codec.ByteWriter;
  *
  * @param digest see {@link NetsDigest}
  * @param previousTotals the shard's totals before this epoch
- * @param fills five varints for each fill: instrument ID, buy firm, sell firm, price and quantity.
- *     Nobody may change it.
+ * @param fills see {@link FillWords}. Nobody may change it.
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record ShardDelta(
-    long epoch, int fillCount, long digest, FillTotals previousTotals, ByteWriter fills) {
+    long epoch, int fillCount, long digest, FillTotals previousTotals, long[] fills) {
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(epoch);
     writer.writeVarInt(fillCount);
     writer.writeLong(digest);
     previousTotals.writeTo(writer);
-    writer.writeVarInt(fills.getLength());
-    writer.writeBytes(fills);
+    FillWords.writeFills(writer, fills, fillCount);
   }
 
   static ShardDelta readFrom(ByteReader reader) {
-    return new ShardDelta(
-        reader.readVarLong(),
-        reader.readVarInt(),
-        reader.readLong(),
-        FillTotals.readFrom(reader),
-        readFills(reader));
-  }
-
-  private static ByteWriter readFills(ByteReader reader) {
-    int byteCount = reader.readCount();
-    ByteWriter fills = new ByteWriter(byteCount);
-    fills.writeBytes(reader.getArray(), reader.skipBytes(byteCount), byteCount);
-    return fills;
+    long epoch = reader.readVarLong();
+    int fillCount = reader.readVarInt();
+    return new ShardDelta(epoch, fillCount, reader.readLong(), FillTotals.readFrom(reader), FillWords.readFills(reader, fillCount));
   }
 }

@@ -10,6 +10,7 @@ import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Trade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -40,8 +41,8 @@ public final class ShardEpochs {
   private final NavigableMap<Long, ShardDelta> unsettledDeltas = new TreeMap<>();
   // The epochs of the unsettled deltas that have not left this class.
   private final Set<Long> unsharedEpochs = new HashSet<>();
-  private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
-  private ByteWriter openFills = new ByteWriter();
+  private final Deque<long[]> spareBuffers = new ArrayDeque<>();
+  private long[] openFills = {};
   private int openFillCount;
   private long openDigest;
   private long entryTerm;
@@ -107,9 +108,10 @@ public final class ShardEpochs {
 
   /** Adds a fill to the open epoch. Its quantity and notional must be within {@link Limits}. */
   public void addFill(int instrumentId, int buyFirm, int sellFirm, long price, long quantity) {
-    openFills.writeVarInt(instrumentId);
-    openFills.writeVarLongPair(buyFirm, sellFirm);
-    openFills.writeVarLongPair(price, quantity);
+    if (FillWords.WORD_COUNT * openFillCount == openFills.length) {
+      growOpenFills();
+    }
+    FillWords.setFill(openFills, openFillCount, instrumentId, buyFirm, sellFirm, price, quantity);
     openFillCount++;
     lastFillTerm = entryTerm;
     openDigest +=
@@ -137,9 +139,10 @@ public final class ShardEpochs {
       unsharedEpochs.add(getOpenEpoch());
       sealedTotals = sealedTotals.addFills(openFillCount, openDigest, lastFillTerm);
       archive = archive.withSealedEpoch(getOpenEpoch(), lastFillTerm);
-      int expectedBytes = openFills.getLength() + openFills.getLength() / 8;
       openFills =
-          spareBuffers.isEmpty() ? new ByteWriter(expectedBytes) : spareBuffers.removeLast();
+          spareBuffers.isEmpty()
+              ? new long[FillWords.WORD_COUNT * (openFillCount + openFillCount / 8)]
+              : spareBuffers.removeLast();
       openFillCount = 0;
       openDigest = 0;
     }
@@ -199,8 +202,7 @@ public final class ShardEpochs {
 
   public Snapshot captureSnapshot() {
     unsharedEpochs.clear();
-    ByteWriter fills = new ByteWriter(openFills.getLength());
-    fills.writeBytes(openFills);
+    long[] fills = Arrays.copyOf(openFills, FillWords.WORD_COUNT * openFillCount);
     return new Snapshot(
         minLedgerTerm,
         settledEpoch,
@@ -226,22 +228,25 @@ public final class ShardEpochs {
     epochs.sealedEpoch = openDelta.epoch() - 1;
     epochs.openFillCount = openDelta.fillCount();
     epochs.openDigest = openDelta.digest();
-    epochs.openFills.writeBytes(openDelta.fills());
+    epochs.openFills = openDelta.fills();
     epochs.archive = version >= 3 ? SealArchive.readFrom(reader) : SealArchive.EMPTY;
     return epochs;
+  }
+
+  private void growOpenFills() {
+    openFills = Arrays.copyOf(openFills, FillWords.WORD_COUNT * (2 * openFillCount + 1));
   }
 
   private void removeSettledDeltas() {
     while (!unsettledDeltas.isEmpty() && unsettledDeltas.firstKey() <= settledEpoch) {
       ShardDelta delta = unsettledDeltas.pollFirstEntry().getValue();
       if (unsharedEpochs.remove(delta.epoch()) && spareBuffers.size() < MAX_SPARE_BUFFERS) {
-        delta.fills().clear();
         spareBuffers.addLast(delta.fills());
       }
     }
   }
 
-  private ShardDelta createOpenDelta(ByteWriter fills) {
+  private ShardDelta createOpenDelta(long[] fills) {
     return new ShardDelta(getOpenEpoch(), openFillCount, openDigest, sealedTotals, fills);
   }
 

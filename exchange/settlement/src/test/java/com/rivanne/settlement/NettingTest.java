@@ -107,8 +107,7 @@ class NettingTest {
     epochs.addFill(0, 1, 2, 100, 5);
     epochs.sealEpochs(1, 0);
     ShardDelta delta = epochs.findDelta(1);
-    // The first byte is the instrument ID.
-    delta.fills().getArray()[0] ^= 1;
+    FillWords.setFill(delta.fills(), 0, 1, 1, 2, 100, 5);
 
     assertThatThrownBy(() -> new DeltaNetter().computeNets(delta))
         .isInstanceOf(DivergenceException.class)
@@ -119,7 +118,7 @@ class NettingTest {
   void shouldRefuseSecondDeltaOfOneShard() {
     EpochAccumulator accumulator = new EpochAccumulator();
     byte[] nets =
-        new DeltaNetter().computeNets(new ShardDelta(1, 0, 0, FillTotals.NONE, new ByteWriter()));
+        new DeltaNetter().computeNets(new ShardDelta(1, 0, 0, FillTotals.NONE, new long[0]));
     accumulator.addDelta(3, nets);
 
     assertThatThrownBy(() -> accumulator.addDelta(3, nets))

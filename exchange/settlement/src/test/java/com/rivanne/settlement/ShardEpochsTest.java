@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Trade;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -91,9 +92,32 @@ class ShardEpochsTest {
       epochs.sealEpochs(epoch, epoch - 1);
     }
 
-    assertThat(captured.fills().toByteArray()).containsExactly(0, 1, 2, 100, 5);
-    assertThat(exported.fills().toByteArray()).containsExactly(0, 3, 4, 101, 6);
-    assertThat(epochs.findDelta(10).fills().toByteArray()).containsExactly(7, 8, 9, 102, 10);
+    assertThat(listFirstFill(captured)).containsExactly(0, 1, 2, 100, 5);
+    assertThat(listFirstFill(exported)).containsExactly(0, 3, 4, 101, 6);
+    assertThat(listFirstFill(epochs.findDelta(10))).containsExactly(7, 8, 9, 102, 10);
+  }
+
+  @Test
+  void shouldKeepEveryPriceAndQuantityWithinTheLimits() {
+    int epoch = 0;
+    for (long price = Limits.MAX_PRICE; price > 0; price /= 2) {
+      long quantity = Math.min(Limits.MAX_QUANTITY, Limits.MAX_NOTIONAL / price);
+      epochs.addFill(65_533, 1_000_000, 999_999, price, quantity);
+      epochs.sealEpochs(++epoch, 0);
+
+      assertThat(listFirstFill(epochs.findDelta(epoch)))
+          .containsExactly(65_533, 1_000_000, 999_999, price, quantity);
+    }
+  }
+
+  private static long[] listFirstFill(ShardDelta delta) {
+    return new long[] {
+      FillWords.getInstrumentId(delta.fills(), 0),
+      FillWords.getBuyFirm(delta.fills(), 0),
+      FillWords.getSellFirm(delta.fills(), 0),
+      FillWords.getPrice(delta.fills(), 0),
+      FillWords.getQuantity(delta.fills(), 0)
+    };
   }
 
   @Property(seed = "1", tries = 50)
