@@ -36,6 +36,7 @@ public final class OrderRequest {
 
   private static final int DAY_SOURCE_SHIFT = 16;
   private static final int TRANSACT_TIME_SOURCE = DaySource.TRANSACT_TIME.getCode();
+  private static final int DAY_SOURCE_COUNT = DaySource.values().length;
   private static final int DAY_MASK = (1 << DAY_SOURCE_SHIFT) - 1;
 
   private final ClientOrderId clientOrderId = new ClientOrderId();
@@ -113,8 +114,9 @@ public final class OrderRequest {
 
   /** Unpacks the output of {@link #getDayStamp()}. */
   public OrderRequest setDayStamp(int value) {
-    // Throws for an unassigned code.
-    DaySource.fromCode(value >>> DAY_SOURCE_SHIFT);
+    if (value >>> DAY_SOURCE_SHIFT >= DAY_SOURCE_COUNT) {
+      throw new MalformedDataException("unknown DaySource code " + (value >>> DAY_SOURCE_SHIFT));
+    }
     dayStamp = value;
     return this;
   }
@@ -305,6 +307,11 @@ public final class OrderRequest {
   /** Returns whether any {@link ExtensionField} is set. */
   public boolean hasExtension() {
     return (attributes & HAS_EXTENSION) != 0;
+  }
+
+  /** Returns whether {@link #getOptions} is not 0, or any {@link ExtensionField} is set. */
+  public boolean hasOptionsOrExtension() {
+    return attributes > ATTRIBUTES_MASK;
   }
 
   public long getExtensionValue(ExtensionField field) {

@@ -118,7 +118,6 @@ final class BatchApplier {
 
   /** Returns the number of requests before the first that suspends the entry. */
   private int applyWindow(Admission admission, RecordWindow window, ResultListener results) {
-    shard.streams.preloadStreams(window);
     requests.preloadRequests(window.getRequests(), window.getCount());
     bookPreloader.preloadRequests(window.getRequests(), window.getCount());
     for (int position = 0; position < window.getCount(); position++) {

@@ -19,7 +19,7 @@ public final class RecordWindow {
   private final RequestRecord[] records = new RequestRecord[CAPACITY];
   private final OrderRequest[] requests = new OrderRequest[CAPACITY];
   private final int[] offsets = new int[CAPACITY];
-  private final RequestRowReader rows = new RequestRowReader(CAPACITY);
+  private final RequestRowReader rows = new RequestRowReader();
   private int count;
 
   public RecordWindow() {

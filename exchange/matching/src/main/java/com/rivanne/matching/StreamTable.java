@@ -4,87 +4,89 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
  * The highest decided sequence of each client stream, which keeps a delayed or resent request from
  * applying after a later one. Owned by the shard's event loop.
  *
+ * <p>A stream moves to the slot that its {@linkplain RequestRecord#getAlias alias} names, so its
+ * later requests need no hash lookup. No result depends on the slots.
+ *
  * <p>A full table evicts an idle stream by the second-chance algorithm, which depends only on the
  * log. An evicted stream counts as new.
  */
 final class StreamTable {
   private static final int STREAM_ID = 0;
-  // The stream's sequence, which is positive, and IDLE_FLAG. Zero in an empty slot.
+  // The stream's sequence, which is positive, and IDLE_FLAG.
   private static final int STATE = 1;
   private static final int SLOT_WORDS = 2;
-  private static final int INITIAL_SLOT_COUNT = 8;
   private static final long IDLE_FLAG = Long.MIN_VALUE;
+  private static final int NO_SLOT = -1;
 
-  private final long hashMultiplier;
+  private final long hashSeed;
   private final IntSupplier maxStreams;
-  // The order in which the eviction cursor visits streams. It does not depend on the hash.
+  // The order in which the eviction cursor visits streams.
   private final LongArrayList evictionRing = new LongArrayList();
   private int evictionCursor;
-  // A linear-probing table, at most half full. A slot is addressed by its first word.
-  private long[] slots = new long[INITIAL_SLOT_COUNT * SLOT_WORDS];
+  // The key is the result of hashStreamId.
+  private final Long2LongHashMap slotsByHash = new Long2LongHashMap(NO_SLOT);
+  // The first streamCount slots are in use.
+  private long[] words = new long[SLOT_WORDS];
+  private int streamCount;
   private int selectedSlot;
 
-  // Only written, so that the compiler cannot remove the loads of preloadStreams.
-  @SuppressWarnings("UnusedVariable")
-  private long loadSink;
-
   StreamTable(long hashSeed, IntSupplier maxStreams) {
+    this.hashSeed = hashSeed;
     this.maxStreams = maxStreams;
-    hashMultiplier = BitMixer.mixBits(hashSeed) | 1;
-  }
-
-  /** Reads the slots of the window's streams into the CPU cache. */
-  void preloadStreams(RecordWindow window) {
-    long sum = 0;
-    for (int index = 0; index < window.getCount(); index++) {
-      sum += slots[getHomeSlot(slots, window.getRecord(index).getStreamId())];
-    }
-    loadSink = sum;
   }
 
   /** Returns whether deciding {@code record} now keeps the send order of its stream. */
   boolean isInOrder(RequestRecord record) {
-    selectedSlot = findSlot(slots, record.getStreamId());
-    long highestSequence = slots[selectedSlot + STATE] & ~IDLE_FLAG;
+    int alias = record.getAlias();
+    selectedSlot =
+        alias < streamCount && words[alias * SLOT_WORDS + STREAM_ID] == record.getStreamId()
+            ? alias
+            : moveStream(record.getStreamId(), alias);
+    long highestSequence = getSelectedSequence();
     return record.getSequence() > highestSequence
-        && (!record.isPredecessorRequired() || record.getSequence() == highestSequence + 1);
+        && (record.getSequence() == highestSequence + 1 || !record.isPredecessorRequired());
   }
 
   /** Returns whether the stream has passed {@code record}, which {@link #isInOrder} just read. */
   boolean hasPassed(RequestRecord record) {
-    return record.getSequence() <= (slots[selectedSlot + STATE] & ~IDLE_FLAG);
+    return record.getSequence() <= getSelectedSequence();
   }
 
   /** Records that {@code record}, which {@link #isInOrder} has just accepted, is decided. */
   void advanceStream(RequestRecord record) {
-    if (slots[selectedSlot + STATE] != 0) {
-      slots[selectedSlot + STATE] = record.getSequence();
-    } else if (evictionRing.size() < maxStreams.getAsInt()) {
+    if (selectedSlot != NO_SLOT) {
+      words[selectedSlot * SLOT_WORDS + STATE] = record.getSequence();
+    } else if (streamCount < maxStreams.getAsInt()) {
       addStream(record.getStreamId(), record.getSequence());
     } else {
-      evictionRing.setLong(evictStream(), record.getStreamId());
-      putState(record.getStreamId(), record.getSequence());
+      replaceIdleStream(record.getStreamId(), record.getSequence());
     }
   }
 
   /** Returns an encoder of the current state that any thread may run. */
   Consumer<ByteWriter> captureState() {
-    long[] table = slots.clone();
+    long[] wordsCopy = Arrays.copyOf(words, streamCount * SLOT_WORDS);
     long[] streamIds = evictionRing.toLongArray();
     int cursor = evictionCursor;
     return writer -> {
+      Long2LongHashMap statesByHash = new Long2LongHashMap(0);
+      for (int offset = 0; offset < wordsCopy.length; offset += SLOT_WORDS) {
+        statesByHash.put(hashStreamId(wordsCopy[offset + STREAM_ID]), wordsCopy[offset + STATE]);
+      }
       writer.writeVarInt(cursor);
       writer.writeVarInt(streamIds.length);
       for (long streamId : streamIds) {
-        long state = table[findSlot(table, streamId) + STATE];
+        long state = statesByHash.get(hashStreamId(streamId));
         writer.writeLong(streamId);
         writer.writeVarLong(state & ~IDLE_FLAG);
         writer.writeBoolean((state & IDLE_FLAG) == 0);
@@ -100,67 +102,57 @@ final class StreamTable {
     }
   }
 
+  private long getSelectedSequence() {
+    return selectedSlot == NO_SLOT ? 0 : words[selectedSlot * SLOT_WORDS + STATE] & ~IDLE_FLAG;
+  }
+
+  /** Swaps a stream into {@code targetSlot} if that is in use, and returns its slot or NO_SLOT. */
+  private int moveStream(long streamId, int targetSlot) {
+    int slot = findSlot(streamId);
+    if (slot == NO_SLOT || targetSlot >= streamCount) {
+      return slot;
+    }
+    long state = words[slot * SLOT_WORDS + STATE];
+    int targetOffset = targetSlot * SLOT_WORDS;
+    setSlot(slot, words[targetOffset + STREAM_ID], words[targetOffset + STATE]);
+    setSlot(targetSlot, streamId, state);
+    return targetSlot;
+  }
+
   private void addStream(long streamId, long state) {
     evictionRing.addLong(streamId);
-    if (2 * evictionRing.size() * SLOT_WORDS > slots.length) {
-      long[] oldSlots = slots;
-      slots = new long[2 * oldSlots.length];
-      for (int slot = 0; slot < oldSlots.length; slot += SLOT_WORDS) {
-        if (oldSlots[slot + STATE] != 0) {
-          putState(oldSlots[slot + STREAM_ID], oldSlots[slot + STATE]);
-        }
-      }
+    if (streamCount * SLOT_WORDS == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
     }
-    putState(streamId, state);
+    setSlot(streamCount++, streamId, state);
   }
 
-  /** Removes an idle stream from the table, and returns its index in the ring. */
-  private int evictStream() {
+  private void replaceIdleStream(long streamId, long state) {
     while (true) {
       int ringIndex = evictionCursor;
-      evictionCursor = (ringIndex + 1) % evictionRing.size();
-      int slot = findSlot(slots, evictionRing.getLong(ringIndex));
-      if ((slots[slot + STATE] & IDLE_FLAG) != 0) {
-        clearSlot(slot);
-        return ringIndex;
+      evictionCursor = (ringIndex + 1) % streamCount;
+      int slot = findSlot(evictionRing.getLong(ringIndex));
+      if ((words[slot * SLOT_WORDS + STATE] & IDLE_FLAG) != 0) {
+        slotsByHash.remove(hashStreamId(evictionRing.setLong(ringIndex, streamId)));
+        setSlot(slot, streamId, state);
+        return;
       }
-      slots[slot + STATE] |= IDLE_FLAG;
+      words[slot * SLOT_WORDS + STATE] |= IDLE_FLAG;
     }
   }
 
-  /** Also reinserts the following streams, whose probe sequences may cross the slot. */
-  private void clearSlot(int clearedSlot) {
-    slots[clearedSlot + STATE] = 0;
-    for (int slot = getNextSlot(slots, clearedSlot);
-        slots[slot + STATE] != 0;
-        slot = getNextSlot(slots, slot)) {
-      long state = slots[slot + STATE];
-      slots[slot + STATE] = 0;
-      putState(slots[slot + STREAM_ID], state);
-    }
+  private void setSlot(int slot, long streamId, long state) {
+    words[slot * SLOT_WORDS + STREAM_ID] = streamId;
+    words[slot * SLOT_WORDS + STATE] = state;
+    slotsByHash.put(hashStreamId(streamId), slot);
   }
 
-  private void putState(long streamId, long state) {
-    int slot = findSlot(slots, streamId);
-    slots[slot + STREAM_ID] = streamId;
-    slots[slot + STATE] = state;
+  private int findSlot(long streamId) {
+    return (int) slotsByHash.get(hashStreamId(streamId));
   }
 
-  /** Returns the slot of {@code streamId}, or the empty slot in which it belongs. */
-  private int findSlot(long[] table, long streamId) {
-    int slot = getHomeSlot(table, streamId);
-    while (table[slot + STREAM_ID] != streamId && table[slot + STATE] != 0) {
-      slot = getNextSlot(table, slot);
-    }
-    return slot;
-  }
-
-  private int getHomeSlot(long[] table, long streamId) {
-    // A stream ID is a hash already, which the secret multiplier only makes unpredictable.
-    return (int) ((hashMultiplier * streamId) >>> Integer.SIZE) & (table.length - SLOT_WORDS);
-  }
-
-  private static int getNextSlot(long[] table, int slot) {
-    return (slot + SLOT_WORDS) & (table.length - 1);
+  /** A bijection, which keeps clients from choosing stream IDs that collide in a map. */
+  private long hashStreamId(long streamId) {
+    return BitMixer.mixBits(streamId + hashSeed);
   }
 }

@@ -26,6 +26,9 @@ import com.rivanne.protocol.Prices;
  * {@code distance} bytes after the literal that it repeats.
  */
 public final class RequestRecord {
+  /** Above every alias. */
+  public static final int NO_ALIAS = Integer.MAX_VALUE;
+
   private static final int REQUIRES_PREDECESSOR = 1 << 7;
   // No attributes start with this byte.
   private static final int SESSION_PREFIX = 0x7F;
@@ -36,6 +39,7 @@ public final class RequestRecord {
   private boolean predecessorRequired;
   private long sessionId;
   private int gracePeriodMs;
+  private int alias = NO_ALIAS;
 
   public OrderRequest getRequest() {
     return request;
@@ -59,6 +63,16 @@ public final class RequestRecord {
     this.streamId = streamId;
     this.sequence = sequence;
     this.predecessorRequired = predecessorRequired;
+    return this;
+  }
+
+  /** Returns the small number by which a log entry named the stream, or {@link #NO_ALIAS}. */
+  public int getAlias() {
+    return alias;
+  }
+
+  public RequestRecord setAlias(int value) {
+    alias = value;
     return this;
   }
 
@@ -105,6 +119,7 @@ public final class RequestRecord {
   public RequestRecord readFrom(ByteReader reader) {
     int attributes = reader.readByte();
     gracePeriodMs = 0;
+    alias = NO_ALIAS;
     if (attributes == SESSION_PREFIX) {
       gracePeriodMs = reader.readVarInt();
       sessionId = reader.readLong();

@@ -1,8 +1,6 @@
 package com.rivanne.matching.entry;
 
-import static com.rivanne.matching.entry.RowFormat.decodeStep;
-import static com.rivanne.matching.entry.RowFormat.getIdWidth;
-import static com.rivanne.matching.entry.RowFormat.selectValue;
+import static com.rivanne.matching.entry.RowFormat.createMask;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
@@ -16,155 +14,159 @@ import com.rivanne.protocol.OrderRequest;
  * read exactly once. Reusable and not thread-safe.
  */
 public final class RequestRowReader {
-  private static final int COLUMN_COUNT = 8;
-
-  private final long[] heads;
   private int remainingCount;
-  private int startOffset;
-  // In bits from startOffset.
-  private int headPosition;
-  private int bodyPosition;
-  private int endPosition;
+  private int suffixEndOffset;
+  // In bits from the start of the entry's array.
+  private long nextPosition;
+  private long endPosition;
 
   private int flagsWidth;
-  private int aliasWidth;
-  private int sequenceWidth;
+  private int flagsMask;
+  private int aliasMask;
+  private int instrumentOffset;
+  private int instrumentMask;
+  private int instrumentShift;
+  private int commonInstrumentBits;
+  private int headWidth;
   private int firmWidth;
-  private int instrumentWidth;
   private int idWidth;
+  private int stepsWidth;
+  private int originalIdWidth;
   private int priceWidth;
-  private int quantityWidth;
-  private int priceUnit;
+  private long priceMask;
+  private long priceUnit;
+  private int termsWidth;
+  private long termsMask;
 
-  // Only written, so that the compiler cannot remove the loads of readHeads.
-  @SuppressWarnings("UnusedVariable")
-  private long loadSink;
-
-  /** {@code maxRecordCount} limits each call of {@link #readRecords}. */
-  public RequestRowReader(int maxRecordCount) {
-    heads = new long[maxRecordCount];
-  }
-
-  /** Starts to read the rows of {@code entry}, and leaves it at their suffixes. */
+  /** Starts to read the rows that take the rest of {@code entry}. */
   public void startRows(ByteReader entry) {
     remainingCount = entry.readVarInt();
-    int byteCount = entry.readInt();
-    startOffset = entry.skipBytes(byteCount);
-    headPosition = 0;
-    endPosition = Byte.SIZE * byteCount;
-    int offset = entry.skipBytes(COLUMN_COUNT);
-    byte[] bytes = entry.getArray();
-    flagsWidth = bytes[offset] & RowFormat.MAX_COLUMN_WIDTH;
-    aliasWidth = bytes[offset + 1] & RowFormat.MAX_COLUMN_WIDTH;
-    sequenceWidth = bytes[offset + 2] & RowFormat.MAX_COLUMN_WIDTH;
-    firmWidth = bytes[offset + 3] & RowFormat.MAX_COLUMN_WIDTH;
-    instrumentWidth = bytes[offset + 4] & RowFormat.MAX_COLUMN_WIDTH;
-    idWidth = bytes[offset + 5] & RowFormat.MAX_COLUMN_WIDTH;
-    priceWidth = bytes[offset + 6] & RowFormat.MAX_COLUMN_WIDTH;
-    quantityWidth = bytes[offset + 7] & RowFormat.MAX_COLUMN_WIDTH;
-    priceUnit = entry.readByte();
-    bodyPosition = remainingCount * (flagsWidth + aliasWidth + sequenceWidth);
+    int suffixByteCount = entry.readVarInt();
+    int suffixOffset = entry.skipBytes(suffixByteCount);
+    suffixEndOffset = entry.getPosition();
+    entry.skipBytes(entry.getRemaining() - Long.BYTES);
+    nextPosition = (long) Byte.SIZE * suffixEndOffset;
+    endPosition = (long) Byte.SIZE * entry.getPosition();
+    setLayout(entry.readLong());
+    entry.setPosition(suffixOffset);
   }
 
   /** Decodes the next rows of {@code entry} into {@code records}, and returns their number. */
   public int readRecords(ByteReader entry, StreamAliases aliases, RequestRecord[] records) {
-    int count = Math.min(remainingCount, heads.length);
+    int count = Math.min(remainingCount, records.length);
     remainingCount -= count;
-    readHeads(entry.getArray(), aliases, count);
+    byte[] bytes = entry.getArray();
+    long position = nextPosition;
     for (int index = 0; index < count; index++) {
-      long head = heads[index];
-      int flags = (int) keepLowBits(head, flagsWidth);
-      int alias = (int) keepLowBits(head >>> flagsWidth, aliasWidth);
-      RequestRecord record = records[index];
-      if ((flags & RowFormat.LITERAL) != 0) {
-        aliases.defineAlias(alias, record.readFrom(entry));
-      } else if (alias < aliases.getAliasCount()) {
-        long sequenceStep = decodeStep(head >>> (flagsWidth + aliasWidth));
-        record.setStreamPosition(
-            aliases.getStreamId(alias),
-            aliases.getSequence(alias) + 1 + sequenceStep,
-            (flags & RowFormat.REQUIRES_PREDECESSOR) != 0);
-        readBody(entry, flags, aliases, alias, record);
-      } else {
-        throw new MalformedDataException("row has the undefined alias " + alias);
-      }
+      position = readRow(entry, bytes, position, aliases, records[index]);
     }
-    if (bodyPosition > endPosition) {
+    nextPosition = position;
+    if (position > endPosition || entry.getPosition() > suffixEndOffset) {
       throw new MalformedDataException(
-          "rows take " + bodyPosition + " bits, expected at most " + endPosition);
+          "rows end at bit %d and their suffixes at byte %d, expected at most %d and %d"
+              .formatted(position, entry.getPosition(), endPosition, suffixEndOffset));
     }
     return count;
   }
 
-  /** Also reads their aliases into the CPU cache, with overlapping misses. */
-  private void readHeads(byte[] bytes, StreamAliases aliases, int count) {
-    int headWidth = flagsWidth + aliasWidth + sequenceWidth;
-    int position = headPosition;
-    long sum = 0;
-    for (int index = 0; index < count; index++, position += headWidth) {
-      long head = getBits(bytes, position, headWidth);
-      heads[index] = head;
-      sum += aliases.preloadAlias((int) keepLowBits(head >>> flagsWidth, aliasWidth));
+  /** Returns the position after the row. */
+  private long readRow(
+      ByteReader entry, byte[] bytes, long rowPosition, StreamAliases aliases, RequestRecord record) {
+    long head = getBits(bytes, rowPosition);
+    long position = rowPosition + headWidth;
+    int flags = (int) head & flagsMask;
+    int alias = (int) (head >>> flagsWidth) & aliasMask;
+    OrderRequest request = record.setAlias(alias).getRequest().setAttributes(flags);
+    if (flags >= RowFormat.SEQUENCE_GAP && !readRareFields(entry, flags, aliases, record)) {
+      return position;
     }
-    headPosition = position;
-    loadSink = sum;
-  }
-
-  private void readBody(
-      ByteReader entry, int flags, StreamAliases aliases, int alias, RequestRecord record) {
-    OrderRequest request = record.getRequest().setAttributes(flags);
-    byte[] bytes = entry.getArray();
-    long sender = readBits(bytes, firmWidth + instrumentWidth);
-    int firm = aliases.getFirm(alias) + (int) decodeStep(keepLowBits(sender, firmWidth));
-    request.setFirm(firm).setInstrumentId((int) (sender >>> firmWidth));
-    aliases.advanceStream(alias, record.getSequence(), firm);
-    aliases.copyContext(alias, record);
-    if (flags >>> RowFormat.OPTIONS_SHIFT != 0) {
-      ExtensionCodec.readOptions(flags >>> RowFormat.OPTIONS_SHIFT, entry, request);
-    }
-
+    long steps = getBits(bytes, position);
+    position += stepsWidth;
+    aliases.copyNextRequest(
+        alias,
+        (int) (steps << -firmWidth >> -firmWidth),
+        (flags & RowFormat.REQUIRES_PREDECESSOR) != 0,
+        record);
+    request.setInstrumentId(
+        ((int) (head >>> instrumentOffset) & instrumentMask) << instrumentShift
+            | commonInstrumentBits);
     request.getOriginalClientOrderId().clear();
-    if ((flags & RowFormat.TEXT_IDS) != 0) {
-      RequestRecord.readIds(entry, request);
+    if ((flags & (RowFormat.WIDE_IDS | RowFormat.TEXT_IDS)) != 0) {
+      readSuffixIds(entry, flags, aliases, record);
     } else {
-      int wide = (flags >>> RowFormat.WIDE_ID_BIT) & 1;
-      long id = readId(bytes, wide, aliases.getBaseId(alias));
+      long id = aliases.getBaseId(alias) + (steps << -stepsWidth >> -idWidth);
+      aliases.setBaseId(alias, id);
       request.getClientOrderId().setNumber(id);
-      aliases.advanceBaseId(alias, id, wide);
       if (OrderRequest.countOriginalIds(flags) != 0) {
-        wide = (flags >>> RowFormat.WIDE_ORIGINAL_ID_BIT) & 1;
-        request.getOriginalClientOrderId().setNumber(readId(bytes, wide, id));
+        long step = getBits(bytes, position) << -originalIdWidth >> -originalIdWidth;
+        position += originalIdWidth;
+        request.getOriginalClientOrderId().setNumber(id + step);
       }
     }
-
-    long terms = readBits(bytes, (priceWidth + quantityWidth) & -OrderRequest.countTerms(flags));
-    request.setPrice(keepLowBits(terms, priceWidth) * priceUnit).setQuantity(terms >>> priceWidth);
+    int termsFlag = -OrderRequest.countTerms(flags);
+    long terms = getBits(bytes, position) & termsMask & termsFlag;
+    request.setPrice((terms & priceMask) * priceUnit).setQuantity(terms >>> priceWidth);
+    return position + (termsWidth & termsFlag);
   }
 
-  /** Loads nine bytes. The widths and the price unit keep those inside the entry. */
-  private long readId(byte[] bytes, int wide, long baseId) {
-    int offset = startOffset + (bodyPosition >>> 3);
-    int shift = bodyPosition & 7;
-    bodyPosition += getIdWidth(wide, idWidth);
-    long highBits = (long) bytes[offset + Long.BYTES] << 1 << (63 - shift);
-    long bits = (LittleEndian.getLong(bytes, offset) >>> shift) | highBits;
-    return selectValue(
-        wide, bits & Long.MAX_VALUE, baseId + decodeStep(keepLowBits(bits, idWidth)));
+  /** Reads the suffix up to its IDs. Returns false for a literal, which is then complete. */
+  private static boolean readRareFields(
+      ByteReader entry, int flags, StreamAliases aliases, RequestRecord record) {
+    int alias = record.getAlias();
+    if ((flags & RowFormat.LITERAL) != 0) {
+      aliases.defineAlias(alias, record.readFrom(entry).setAlias(alias));
+      return false;
+    }
+    if ((flags & RowFormat.SEQUENCE_GAP) != 0) {
+      aliases.skipSequences(alias, entry.readSignedVarLong());
+    }
+    ExtensionCodec.readOptions(flags >>> RowFormat.OPTIONS_SHIFT, entry, record.getRequest());
+    return true;
   }
 
-  private long readBits(byte[] bytes, int width) {
-    int position = bodyPosition;
-    bodyPosition = position + width;
-    return getBits(bytes, position, width);
+  private static void readSuffixIds(
+      ByteReader entry, int flags, StreamAliases aliases, RequestRecord record) {
+    OrderRequest request = record.getRequest();
+    if ((flags & RowFormat.TEXT_IDS) != 0) {
+      RequestRecord.readIds(entry, request);
+      return;
+    }
+    long id = entry.readLong();
+    request.getClientOrderId().setNumber(id);
+    aliases.offerWideId(record.getAlias(), id);
+    if (request.hasOriginalId()) {
+      request.getOriginalClientOrderId().setNumber(entry.readLong());
+    }
   }
 
-  /** {@code width} must not exceed 57. */
-  private long getBits(byte[] bytes, int position, int width) {
-    long word = LittleEndian.getLong(bytes, startOffset + (position >>> 3));
-    return keepLowBits(word >>> (position & 7), width);
+  private void setLayout(long layout) {
+    flagsWidth = getField(layout, RowFormat.FLAGS_WIDTH);
+    flagsMask = (int) createMask(flagsWidth);
+    int aliasWidth = getField(layout, RowFormat.ALIAS_WIDTH);
+    aliasMask = (int) createMask(aliasWidth);
+    int instrumentWidth = getField(layout, RowFormat.INSTRUMENT_WIDTH);
+    instrumentOffset = flagsWidth + aliasWidth;
+    instrumentMask = (int) createMask(instrumentWidth);
+    instrumentShift = getField(layout, RowFormat.INSTRUMENT_SHIFT);
+    commonInstrumentBits = (int) (layout >>> RowFormat.COMMON_INSTRUMENT_BITS);
+    headWidth = instrumentOffset + instrumentWidth;
+    firmWidth = getField(layout, RowFormat.FIRM_STEP_WIDTH);
+    idWidth = getField(layout, RowFormat.ID_STEP_WIDTH);
+    stepsWidth = firmWidth + idWidth;
+    originalIdWidth = getField(layout, RowFormat.ORIGINAL_ID_STEP_WIDTH);
+    priceWidth = getField(layout, RowFormat.PRICE_WIDTH);
+    priceMask = createMask(priceWidth);
+    priceUnit = ((layout >>> RowFormat.HAS_TICK_PRICES) & 1) == 0 ? 1 : RowFormat.TICK_PRICE_UNIT;
+    termsWidth = priceWidth + getField(layout, RowFormat.QUANTITY_WIDTH);
+    termsMask = createMask(termsWidth);
   }
 
-  private static long keepLowBits(long value, int width) {
-    return value & ((1L << width) - 1);
+  private static int getField(long layout, int position) {
+    return (int) ((layout >>> position) & createMask(RowFormat.LAYOUT_FIELD_BITS));
+  }
+
+  /** Returns at least 57 bits. The layout keeps the load inside the entry. */
+  private static long getBits(byte[] bytes, long position) {
+    return LittleEndian.getLong(bytes, (int) (position >>> 3)) >>> (position & 7);
   }
 }

@@ -1,14 +1,10 @@
 package com.rivanne.matching.entry;
 
 import static com.rivanne.matching.entry.RowFormat.LITERAL;
-import static com.rivanne.matching.entry.RowFormat.MAX_COLUMN_WIDTH;
 import static com.rivanne.matching.entry.RowFormat.TEXT_IDS;
 import static com.rivanne.matching.entry.RowFormat.TICK_PRICE_UNIT;
-import static com.rivanne.matching.entry.RowFormat.WIDE_ID_BIT;
-import static com.rivanne.matching.entry.RowFormat.WIDE_ORIGINAL_ID_BIT;
-import static com.rivanne.matching.entry.RowFormat.encodeStep;
-import static com.rivanne.matching.entry.RowFormat.getIdWidth;
-import static com.rivanne.matching.entry.RowFormat.selectValue;
+import static com.rivanne.matching.entry.RowFormat.WIDE_IDS;
+import static com.rivanne.matching.entry.RowFormat.createMask;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
@@ -21,31 +17,35 @@ import java.util.Arrays;
  * with none of another writer between them. Not thread-safe.
  */
 public final class RequestRowWriter {
-  // The words of a row whose widths are not known yet. Of two fields, the first is the low half.
-  private static final int FLAGS_AND_SEQUENCE = 0;
-  private static final int FIRM_AND_INSTRUMENT = 1;
-  private static final int ID = 2;
-  private static final int ORIGINAL_ID = 3;
-  private static final int PRICE_AND_QUANTITY = 4;
-  private static final int ROW_WORDS = 5;
-  // The alias is between the flags and the sequence step.
-  private static final int ALIAS_SHIFT = 16;
-  private static final int FLAGS_MASK = (1 << ALIAS_SHIFT) - 1;
-  private static final long LOW_HALF = 0xFFFF_FFFFL;
+  // The fields of a row whose widths are not known yet.
+  private static final int FLAGS = 0;
+  private static final int ALIAS = 1;
+  private static final int INSTRUMENT = 2;
+  private static final int FIRM_STEP = 3;
+  private static final int ID_STEP = 4;
+  private static final int ORIGINAL_ID_STEP = 5;
+  private static final int PRICE = 6;
+  private static final int QUANTITY = 7;
+  private static final int FIELD_COUNT = 8;
 
   private final StreamAliases aliases = new StreamAliases();
   private final AliasIndex index;
   private final ByteWriter suffixes = new ByteWriter();
-  private long[] rows = new long[8 * ROW_WORDS];
+  private int[] rows = new int[8 * FIELD_COUNT];
   private int rowCount;
 
-  // Over the open entry, the bitwise OR of each word, and of the ID steps.
-  private long headBits;
-  private long senderBits;
-  private long idStepBits;
-  private long termBits;
+  // Over the open entry, the bitwise OR of each field, or of its magnitude if it is a step.
+  private int flagBits;
+  private int aliasBits;
+  private int instrumentBits;
+  private int clearInstrumentBits;
+  private int firmStepBits;
+  private int idStepBits;
+  private int originalIdStepBits;
+  private int priceBits;
   private int tickPriceBits;
   private int priceRemainderBits;
+  private int quantityBits;
 
   // Only written, so that the compiler cannot remove the loads of preloadAliases.
   @SuppressWarnings("UnusedVariable")
@@ -71,160 +71,203 @@ public final class RequestRowWriter {
 
   /** Appends a result of {@link RequestRecord#readFrom} to the open entry. */
   public void addRecord(RequestRecord record) {
-    int offset = rowCount++ * ROW_WORDS;
+    int offset = rowCount++ * FIELD_COUNT;
     if (offset == rows.length) {
       rows = Arrays.copyOf(rows, 2 * offset);
     }
     int alias = index.findAlias(record.getStreamId());
-    if (alias == AliasIndex.NO_ALIAS) {
-      addLiteral(offset, index.assignAlias(record.getStreamId()), record);
-    } else if (!aliases.matchesContext(alias, record) || !tryAddRow(offset, alias, record)) {
-      addLiteral(offset, alias, record);
+    int flags;
+    if (alias != AliasIndex.NO_ALIAS && fitsRow(alias, record)) {
+      flags = addFields(offset, alias, record);
+    } else {
+      alias = addLiteral(alias, record);
+      flags = LITERAL;
     }
+    rows[offset + FLAGS] = flags;
+    rows[offset + ALIAS] = alias;
+    flagBits |= flags;
+    aliasBits |= alias;
   }
 
-  /** Appends the open entry's rows to {@code entry}, and starts the next entry. */
+  /** Appends the open entry's rows to {@code entry}, which they must end, and starts the next. */
   public void finishRows(ByteWriter entry) {
-    int priceUnit = priceRemainderBits == 0 ? TICK_PRICE_UNIT : 1;
-    int flagsWidth = getWidth(headBits & FLAGS_MASK);
-    int aliasWidth = getWidth((headBits & LOW_HALF) >>> ALIAS_SHIFT);
-    int sequenceWidth = getWidth(headBits >>> Integer.SIZE);
-    int firmWidth = getWidth(senderBits & LOW_HALF);
-    int instrumentWidth = getWidth(senderBits >>> Integer.SIZE);
-    int idWidth = getWidth(idStepBits);
-    int priceWidth = getWidth(priceUnit == 1 ? termBits & LOW_HALF : tickPriceBits);
-    int quantityWidth = getWidth(termBits >>> Integer.SIZE);
+    entry.writeVarLongPair(rowCount, suffixes.getLength());
+    entry.writeBytes(suffixes);
+    entry.writeLong(writeRows(entry));
+    rowCount = 0;
+    suffixes.clear();
+    flagBits = 0;
+    aliasBits = 0;
+    instrumentBits = 0;
+    clearInstrumentBits = 0;
+    firmStepBits = 0;
+    idStepBits = 0;
+    originalIdStepBits = 0;
+    priceBits = 0;
+    tickPriceBits = 0;
+    priceRemainderBits = 0;
+    quantityBits = 0;
+  }
 
-    entry.writeVarInt(rowCount);
-    int lengthOffset = entry.reserveBytes(Integer.BYTES);
-    entry.ensureWritable((rowCount * ROW_WORDS + 1) * Long.BYTES);
+  /** Returns the layout. */
+  private long writeRows(ByteWriter entry) {
+    int varyingBits = instrumentBits & clearInstrumentBits;
+    int instrumentShift = Integer.numberOfTrailingZeros(varyingBits) % Integer.SIZE;
+    int instrumentWidth = getWidth(varyingBits >>> instrumentShift);
+    long instrumentMask = createMask(instrumentWidth);
+    int flagsWidth = getWidth(flagBits);
+    int aliasWidth = getWidth(aliasBits);
+    int firmWidth = getWidth(firmStepBits) + 1;
+    int idWidth = getWidth(idStepBits) + 1;
+    int originalIdWidth = getWidth(originalIdStepBits) + 1;
+    boolean hasTickPrices = priceRemainderBits == 0;
+    int priceWidth = getWidth(hasTickPrices ? tickPriceBits : priceBits);
+    int quantityWidth = getWidth(quantityBits);
+
+    int endOffset = rowCount * FIELD_COUNT;
+    entry.ensureWritable(endOffset * Integer.BYTES + Long.BYTES);
     BitWriter bits = new BitWriter(entry.getArray(), entry.getLength());
-    int endOffset = rowCount * ROW_WORDS;
-    for (int offset = 0; offset < endOffset; offset += ROW_WORDS) {
-      long head = rows[offset + FLAGS_AND_SEQUENCE];
-      long flagsAndAlias = (head & FLAGS_MASK) | ((head & LOW_HALF) >>> ALIAS_SHIFT << flagsWidth);
+    for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
+      int flags = rows[offset + FLAGS];
+      // A literal's other fields are left over from an earlier entry.
+      long instrument = flags == LITERAL ? 0 : rows[offset + INSTRUMENT] >>> instrumentShift;
       bits.writeBits(
-          flagsAndAlias | (head >>> Integer.SIZE << (flagsWidth + aliasWidth)),
-          flagsWidth + aliasWidth + sequenceWidth);
-    }
-    for (int offset = 0; offset < endOffset; offset += ROW_WORDS) {
-      int flags = (int) rows[offset + FLAGS_AND_SEQUENCE];
-      if ((flags & LITERAL) != 0) {
+          ((instrument & instrumentMask) << aliasWidth | rows[offset + ALIAS]) << flagsWidth | flags,
+          flagsWidth + aliasWidth + instrumentWidth);
+      if (flags == LITERAL) {
         continue;
       }
-      long sender = rows[offset + FIRM_AND_INSTRUMENT];
-      bits.writeBits(
-          (sender & LOW_HALF) | (sender >>> Integer.SIZE << firmWidth),
-          firmWidth + instrumentWidth);
-      if ((flags & TEXT_IDS) == 0) {
-        bits.writeBits(rows[offset + ID], getIdWidth((flags >>> WIDE_ID_BIT) & 1, idWidth));
-        if (OrderRequest.countOriginalIds(flags) != 0) {
-          int wide = (flags >>> WIDE_ORIGINAL_ID_BIT) & 1;
-          bits.writeBits(rows[offset + ORIGINAL_ID], getIdWidth(wide, idWidth));
-        }
+      long steps =
+          (long) rows[offset + ID_STEP] << firmWidth
+              | (rows[offset + FIRM_STEP] & createMask(firmWidth));
+      bits.writeBits(steps & createMask(firmWidth + idWidth), firmWidth + idWidth);
+      if (OrderRequest.countOriginalIds(flags) != 0 && (flags & (WIDE_IDS | TEXT_IDS)) == 0) {
+        bits.writeBits(
+            rows[offset + ORIGINAL_ID_STEP] & createMask(originalIdWidth), originalIdWidth);
       }
-      long terms = rows[offset + PRICE_AND_QUANTITY];
-      int price = priceUnit == 1 ? (int) terms : (int) terms / TICK_PRICE_UNIT;
+      int price = hasTickPrices ? rows[offset + PRICE] / TICK_PRICE_UNIT : rows[offset + PRICE];
       bits.writeBits(
-          price | (terms >>> Integer.SIZE << priceWidth),
+          (long) rows[offset + QUANTITY] << priceWidth | price,
           (priceWidth + quantityWidth) & -OrderRequest.countTerms(flags));
     }
-    int byteCount = bits.flushBits() - entry.getLength();
-    entry.reserveBytes(byteCount);
-    entry.setInt(lengthOffset, byteCount);
+    entry.reserveBytes(bits.flushBits() - entry.getLength());
 
-    entry.writeInt(packWidths(flagsWidth, aliasWidth, sequenceWidth, firmWidth));
-    entry.writeInt(packWidths(instrumentWidth, idWidth, priceWidth, quantityWidth));
-    entry.writeByte(priceUnit);
-    entry.writeBytes(suffixes);
-    clearRows();
+    return (long) flagsWidth << RowFormat.FLAGS_WIDTH
+        | (long) aliasWidth << RowFormat.ALIAS_WIDTH
+        | (long) instrumentWidth << RowFormat.INSTRUMENT_WIDTH
+        | (long) firmWidth << RowFormat.FIRM_STEP_WIDTH
+        | (long) idWidth << RowFormat.ID_STEP_WIDTH
+        | (long) originalIdWidth << RowFormat.ORIGINAL_ID_STEP_WIDTH
+        | (long) priceWidth << RowFormat.PRICE_WIDTH
+        | (long) quantityWidth << RowFormat.QUANTITY_WIDTH
+        | (long) instrumentShift << RowFormat.INSTRUMENT_SHIFT
+        | (hasTickPrices ? 1L : 0L) << RowFormat.HAS_TICK_PRICES
+        | (instrumentBits & ~(instrumentMask << instrumentShift))
+            << RowFormat.COMMON_INSTRUMENT_BITS;
   }
 
-  private void addLiteral(int offset, int alias, RequestRecord record) {
+  private boolean fitsRow(int alias, RequestRecord record) {
+    OrderRequest request = record.getRequest();
+    long firmStep = (long) request.getFirm() - aliases.getFirm(alias);
+    long excessBits =
+        getMagnitude(firmStep) >>> (RowFormat.MAX_FIRM_STEP_WIDTH - 1)
+            | request.getInstrumentId() >>> RowFormat.MAX_INSTRUMENT_WIDTH
+            | request.getPrice() >>> RowFormat.MAX_PRICE_WIDTH
+            | request.getQuantity() >>> RowFormat.MAX_QUANTITY_WIDTH;
+    return excessBits == 0 && aliases.matchesContext(alias, record);
+  }
+
+  /** Returns the alias, which is a new one for {@link AliasIndex#NO_ALIAS}. */
+  private int addLiteral(int knownAlias, RequestRecord record) {
+    int alias =
+        knownAlias == AliasIndex.NO_ALIAS ? index.assignAlias(record.getStreamId()) : knownAlias;
     aliases.defineAlias(alias, record);
     record.writeTo(suffixes);
-    setHead(offset, LITERAL, alias, 0);
+    return alias;
   }
 
-  /** Returns false, and changes nothing, if a field is too large for its column. */
-  private boolean tryAddRow(int offset, int alias, RequestRecord record) {
+  /** Returns the flags. */
+  private int addFields(int offset, int alias, RequestRecord record) {
     OrderRequest request = record.getRequest();
-    long sequenceStep = encodeStep(record.getSequence() - aliases.getSequence(alias) - 1);
-    long firmStep = encodeStep((long) request.getFirm() - aliases.getFirm(alias));
-    long price = request.getPrice();
-    long narrowBits = sequenceStep | firmStep | request.getInstrumentId() | request.getQuantity();
-    if (narrowBits >>> RowFormat.MAX_NARROW_COLUMN_WIDTH != 0 || price >>> MAX_COLUMN_WIDTH != 0) {
-      return false;
-    }
-    aliases.advanceStream(alias, record.getSequence(), request.getFirm());
     int flags =
         request.getAttributes()
-            | (record.isPredecessorRequired() ? RowFormat.REQUIRES_PREDECESSOR : 0)
-            | (ExtensionCodec.getFlaggedOptions(request) << RowFormat.OPTIONS_SHIFT);
-    ExtensionCodec.writeExtension(suffixes, request);
-    setHead(offset, flags | addIds(offset, alias, request), alias, sequenceStep);
+            | (record.isPredecessorRequired() ? RowFormat.REQUIRES_PREDECESSOR : 0);
+    long sequenceStep = record.getSequence() - aliases.getSequence(alias) - 1;
+    if (sequenceStep != 0 || request.hasOptionsOrExtension()) {
+      flags |= addRareFields(sequenceStep, request);
+    }
+    int firmStep = request.getFirm() - aliases.getFirm(alias);
+    aliases.advanceStream(alias, record.getSequence(), firmStep);
+    rows[offset + FIRM_STEP] = firmStep;
+    firmStepBits |= (int) getMagnitude(firmStep);
 
-    long sender = firmStep | ((long) request.getInstrumentId() << Integer.SIZE);
-    rows[offset + FIRM_AND_INSTRUMENT] = sender;
-    senderBits |= sender;
-    long terms = price | (request.getQuantity() << Integer.SIZE);
-    rows[offset + PRICE_AND_QUANTITY] = terms;
-    termBits |= terms;
-    tickPriceBits |= (int) price / TICK_PRICE_UNIT;
-    priceRemainderBits |= (int) price % TICK_PRICE_UNIT;
-    return true;
+    int instrumentId = request.getInstrumentId();
+    rows[offset + INSTRUMENT] = instrumentId;
+    instrumentBits |= instrumentId;
+    clearInstrumentBits |= ~instrumentId;
+    int price = (int) request.getPrice();
+    rows[offset + PRICE] = price;
+    priceBits |= price;
+    tickPriceBits |= price / TICK_PRICE_UNIT;
+    priceRemainderBits |= price % TICK_PRICE_UNIT;
+    rows[offset + QUANTITY] = (int) request.getQuantity();
+    quantityBits |= (int) request.getQuantity();
+    return flags | addIds(offset, alias, request);
+  }
+
+  /** Returns the flags of the fields. */
+  private int addRareFields(long sequenceStep, OrderRequest request) {
+    if (sequenceStep != 0) {
+      suffixes.writeSignedVarLong(sequenceStep);
+    }
+    ExtensionCodec.writeExtension(suffixes, request);
+    return (sequenceStep != 0 ? RowFormat.SEQUENCE_GAP : 0)
+        | (ExtensionCodec.getFlaggedOptions(request) << RowFormat.OPTIONS_SHIFT);
   }
 
   /** Returns the flags that describe the encoding of the IDs. */
   private int addIds(int offset, int alias, OrderRequest request) {
-    if ((request.getClientOrderId().getTextLength()
-            | request.getOriginalClientOrderId().getTextLength())
-        != 0) {
-      RequestRecord.writeIds(suffixes, request);
-      return TEXT_IDS;
-    }
     long id = request.getClientOrderId().getNumber();
-    int wide = setId(offset + ID, id, aliases.getBaseId(alias));
-    aliases.advanceBaseId(alias, id, wide);
-    int flags = wide << WIDE_ID_BIT;
-    if (request.hasOriginalId()) {
-      long originalId = request.getOriginalClientOrderId().getNumber();
-      flags |= setId(offset + ORIGINAL_ID, originalId, id) << WIDE_ORIGINAL_ID_BIT;
+    long idStep = id - aliases.getBaseId(alias);
+    long originalIdStep =
+        (request.getOriginalClientOrderId().getNumber() - id) & -request.countOriginalIds();
+    int textLengthBits =
+        request.getClientOrderId().getTextLength()
+            | request.getOriginalClientOrderId().getTextLength();
+    long stepBits = getMagnitude(idStep) | getMagnitude(originalIdStep);
+    if ((stepBits >>> (RowFormat.MAX_ID_STEP_WIDTH - 1) | textLengthBits) != 0) {
+      rows[offset + ID_STEP] = 0;
+      return textLengthBits == 0 ? addWideIds(alias, request) : addTextIds(request);
     }
-    return flags;
+    aliases.setBaseId(alias, id);
+    rows[offset + ID_STEP] = (int) idStep;
+    idStepBits |= (int) getMagnitude(idStep);
+    rows[offset + ORIGINAL_ID_STEP] = (int) originalIdStep;
+    originalIdStepBits |= (int) getMagnitude(originalIdStep);
+    return 0;
   }
 
-  /** Returns 1 if {@code id} is wide, and 0 if it is stored as a step from {@code baseId}. */
-  private int setId(int wordOffset, long id, long baseId) {
-    long step = encodeStep(id - baseId);
-    int wide = (int) (-(step >>> MAX_COLUMN_WIDTH) >>> 63);
-    rows[wordOffset] = selectValue(wide, id, step);
-    idStepBits |= selectValue(wide, 0, step);
-    return wide;
+  private int addWideIds(int alias, OrderRequest request) {
+    long id = request.getClientOrderId().getNumber();
+    aliases.offerWideId(alias, id);
+    suffixes.writeLong(id);
+    if (request.hasOriginalId()) {
+      suffixes.writeLong(request.getOriginalClientOrderId().getNumber());
+    }
+    return WIDE_IDS;
   }
 
-  private void setHead(int offset, int flags, int alias, long sequenceStep) {
-    long head = flags | (alias << ALIAS_SHIFT) | (sequenceStep << Integer.SIZE);
-    rows[offset + FLAGS_AND_SEQUENCE] = head;
-    headBits |= head;
+  private int addTextIds(OrderRequest request) {
+    RequestRecord.writeIds(suffixes, request);
+    return TEXT_IDS;
   }
 
-  private void clearRows() {
-    rowCount = 0;
-    suffixes.clear();
-    headBits = 0;
-    senderBits = 0;
-    idStepBits = 0;
-    termBits = 0;
-    tickPriceBits = 0;
-    priceRemainderBits = 0;
+  /** Returns the bits of {@code step} that differ from its sign bit. */
+  private static long getMagnitude(long step) {
+    return step ^ (step >> 63);
   }
 
-  private static int getWidth(long bits) {
-    return Long.SIZE - Long.numberOfLeadingZeros(bits);
-  }
-
-  private static int packWidths(int first, int second, int third, int fourth) {
-    return first | (second << 8) | (third << 16) | (fourth << 24);
+  private static int getWidth(int bits) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(bits);
   }
 }

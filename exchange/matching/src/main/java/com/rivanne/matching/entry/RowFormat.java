@@ -2,68 +2,74 @@ package com.rivanne.matching.entry;
 
 /**
  * The encoding of a log entry's requests. A row holds what differs from the previous request of its
- * stream, which {@link StreamAliases} remembers. Each bit field has one width in an entry, so plain
- * orders decode without an unpredictable branch.
+ * stream, which {@link StreamAliases} remembers. Each bit field has one width in an entry, and one
+ * load reads the fields of a head, of steps or of terms.
  *
  * <pre>
- * rows   = count:varint byteCount:i32 head* body* padding width:u8*8 priceUnit:u8 suffix*
- * head   = flags alias sequenceStep
- * body   = [firmStep instrument [id [originalId]] [price quantity]]
- * suffix = requestRecord | [extension] [clientOrderId [originalClientOrderId]]
+ * rows   = count:varint byteCount:varint suffix* row* padding layout:i64
+ * row    = head [steps [originalIdStep] [terms], unless it is a literal]
+ * head   = flags alias instrument
+ * steps  = firmStep idStep
+ * terms  = price quantity
+ * suffix = requestRecord | [sequenceStep:signed-varint] [extension] [wide or text IDs]
  * </pre>
  *
- * <p>Heads and bodies are bit fields, and take {@code byteCount} bytes with their padding. The
- * widths are in the order of the fields, and both IDs share one. Prices are multiples of {@code
- * priceUnit}. The flags are {@code OrderRequest.getAttributes} and the constants below.
+ * <p>The suffixes take {@code byteCount} bytes, and the layout ends the entry. It has the {@link
+ * #FLAGS_WIDTH} and the constants after that, in {@link #LAYOUT_FIELD_BITS} each. The flags are
+ * {@code OrderRequest.getAttributes} and the constants from {@link #WIDE_IDS} on.
  *
- * <p>A step is a difference in zigzag encoding. The sequence's is from the one that follows the
+ * <p>A step is a difference in two's complement. The sequence's is from the one that follows the
  * stream's previous one, the own ID's from the stream's base ID, and the original's from the own.
  */
 final class RowFormat {
-  static final int MAX_COLUMN_WIDTH = 31;
-
-  /**
-   * Of the sequence step, firm step, instrument and quantity, so that one load reads two fields.
-   */
-  static final int MAX_NARROW_COLUMN_WIDTH = 26;
-
-  static final int WIDE_ID_WIDTH = 63;
+  static final int MAX_ID_STEP_WIDTH = 31;
+  static final int MAX_PRICE_WIDTH = 31;
+  static final int MAX_FIRM_STEP_WIDTH = 26;
+  static final int MAX_QUANTITY_WIDTH = 26;
+  static final int MAX_INSTRUMENT_WIDTH = 17;
   static final int TICK_PRICE_UNIT = 100;
 
-  /** The own ID is too far from the base for a step, and takes {@link #WIDE_ID_WIDTH} bits. */
-  static final int WIDE_ID_BIT = 7;
+  /** An ID is too far for a step, so each takes eight bytes of the suffix. */
+  static final int WIDE_IDS = 1 << 7;
 
   static final int REQUIRES_PREDECESSOR = 1 << 8;
 
-  /** As {@link #WIDE_ID_BIT}, for the original ID. */
-  static final int WIDE_ORIGINAL_ID_BIT = 9;
+  /** At least one ID is text, so the IDs are in the suffix. */
+  static final int TEXT_IDS = 1 << 9;
 
-  /** At least one ID is text, so the IDs are in the suffix instead of the body. */
-  static final int TEXT_IDS = 1 << 10;
+  /** The sequence's step is not 0. */
+  static final int SEQUENCE_GAP = 1 << 10;
 
-  /** The row has no body. Its suffix is the whole request, which also defines its alias. */
+  /** The suffix is the whole request, which also defines the row's alias. */
   static final int LITERAL = 1 << 11;
 
   /** The position of {@code ExtensionCodec.getFlaggedOptions}. */
   static final int OPTIONS_SHIFT = 12;
 
+  static final int LAYOUT_FIELD_BITS = 5;
+
+  // The positions of the layout's fields.
+  static final int FLAGS_WIDTH = 0;
+  static final int ALIAS_WIDTH = LAYOUT_FIELD_BITS;
+  static final int INSTRUMENT_WIDTH = 2 * LAYOUT_FIELD_BITS;
+  static final int FIRM_STEP_WIDTH = 3 * LAYOUT_FIELD_BITS;
+  static final int ID_STEP_WIDTH = 4 * LAYOUT_FIELD_BITS;
+  static final int ORIGINAL_ID_STEP_WIDTH = 5 * LAYOUT_FIELD_BITS;
+  static final int PRICE_WIDTH = 6 * LAYOUT_FIELD_BITS;
+  static final int QUANTITY_WIDTH = 7 * LAYOUT_FIELD_BITS;
+
+  /** The lowest bit in which the instrument IDs differ. A head has the bits from that one on. */
+  static final int INSTRUMENT_SHIFT = 8 * LAYOUT_FIELD_BITS;
+
+  /** One bit, which is set if prices are stored in units of {@link #TICK_PRICE_UNIT}. */
+  static final int HAS_TICK_PRICES = 9 * LAYOUT_FIELD_BITS;
+
+  /** The rest of the layout: the bits of the instrument IDs that no head has. */
+  static final int COMMON_INSTRUMENT_BITS = HAS_TICK_PRICES + 1;
+
   private RowFormat() {}
 
-  /** Returns the width of an ID, given 1 if it is wide and 0 if it is a step. */
-  static int getIdWidth(int wide, int stepWidth) {
-    return stepWidth | (-wide & WIDE_ID_WIDTH);
-  }
-
-  static long encodeStep(long difference) {
-    return (difference << 1) ^ (difference >> 63);
-  }
-
-  static long decodeStep(long step) {
-    return (step >>> 1) ^ -(step & 1);
-  }
-
-  /** Returns {@code ifSet} for a {@code flag} of 1 and {@code ifClear} for 0, without a branch. */
-  static long selectValue(int flag, long ifSet, long ifClear) {
-    return ifClear ^ ((ifSet ^ ifClear) & -flag);
+  static long createMask(int width) {
+    return (1L << width) - 1;
   }
 }

@@ -38,11 +38,7 @@ public final class StreamAliases {
   // Unlike the length of an array, it is known without a cache miss.
   private int aliasMask = INITIAL_CAPACITY - 1;
 
-  int getAliasCount() {
-    return aliasCount;
-  }
-
-  /** {@code alias} must be below {@link #getAliasCount}, here and in the other getters. */
+  /** {@code alias} must be defined, here and in the other getters. */
   long getStreamId(int alias) {
     return words[alias * ALIAS_WORDS + STREAM_ID];
   }
@@ -65,7 +61,7 @@ public final class StreamAliases {
     return words[offset] + words[offset + ALIAS_WORDS - 1];
   }
 
-  /** Redefines {@code alias}, or adds it if it equals {@link #getAliasCount}. */
+  /** Redefines {@code alias}, or adds it if it is the lowest undefined one. */
   void defineAlias(int alias, RequestRecord record) {
     if (alias >= aliasCount) {
       addAlias(alias);
@@ -84,7 +80,7 @@ public final class StreamAliases {
     sessions[alias * SESSION_WORDS + GRACE_PERIOD_MS] = hasSession ? record.getGracePeriodMs() : 0;
   }
 
-  /** Returns whether {@link #copyContext} would give {@code record} its day and its session. */
+  /** Returns whether {@link #copyNextRequest} would give {@code record} its day and session. */
   boolean matchesContext(int alias, RequestRecord record) {
     long sender = words[alias * ALIAS_WORDS + SENDER];
     if (getDayStamp(sender) != record.getRequest().getDayStamp()) {
@@ -97,10 +93,16 @@ public final class StreamAliases {
         && sessions[alias * SESSION_WORDS + GRACE_PERIOD_MS] == record.getGracePeriodMs();
   }
 
-  /** Sets the day and the session of {@code record}, which has its attributes already. */
-  void copyContext(int alias, RequestRecord record) {
-    long sender = words[alias * ALIAS_WORDS + SENDER];
-    record.getRequest().setDayStamp(getDayStamp(sender));
+  /**
+   * Advances {@code alias} by one request, and sets the stream position, firm, day and session of
+   * {@code record}, which has its attributes already.
+   */
+  void copyNextRequest(int alias, int firmStep, boolean predecessorRequired, RequestRecord record) {
+    checkDefined(alias);
+    long sequence = getSequence(alias) + 1;
+    long sender = advanceStream(alias, sequence, firmStep);
+    record.setStreamPosition(getStreamId(alias), sequence, predecessorRequired);
+    record.getRequest().setFirm((int) sender).setDayStamp(getDayStamp(sender));
     if ((sender & HAS_SESSION) == 0 || !record.getRequest().hasTerms()) {
       record.setSession(0, 0);
     } else {
@@ -109,20 +111,31 @@ public final class StreamAliases {
     }
   }
 
-  void advanceStream(int alias, long sequence, int firm) {
+  /** Returns the new sender word. The firm must stay a non-negative int. */
+  long advanceStream(int alias, long sequence, int firmStep) {
     int offset = alias * ALIAS_WORDS;
     words[offset + SEQUENCE] = sequence;
-    words[offset + SENDER] = (words[offset + SENDER] & (-1L << Integer.SIZE)) | firm;
+    words[offset + SENDER] += firmStep;
+    return words[offset + SENDER];
+  }
+
+  void skipSequences(int alias, long count) {
+    checkDefined(alias);
+    words[alias * ALIAS_WORDS + SEQUENCE] += count;
+  }
+
+  void setBaseId(int alias, long id) {
+    words[alias * ALIAS_WORDS + BASE_ID] = id;
   }
 
   /**
-   * Makes {@code id} the base, unless it is {@code wide} (1) and the base looks like a serial
-   * number. Firms with random IDs then do not disturb the others of their stream.
+   * Makes {@code id} the base, unless the base looks like a serial number. Firms with random IDs
+   * then do not disturb the others of their stream.
    */
-  void advanceBaseId(int alias, long id, int wide) {
+  void offerWideId(int alias, long id) {
     long baseId = getBaseId(alias);
-    int isSerial = (int) (((baseId >>> SERIAL_ID_BITS) - 1) >>> 63);
-    words[alias * ALIAS_WORDS + BASE_ID] = RowFormat.selectValue(wide & isSerial, baseId, id);
+    long serialMask = ((baseId >>> SERIAL_ID_BITS) - 1) >> 63;
+    setBaseId(alias, (baseId & serialMask) | (id & ~serialMask));
   }
 
   /** Returns an encoder of the current state that any thread may run. */
@@ -147,6 +160,12 @@ public final class StreamAliases {
     }
     for (int offset = 0; offset < aliasCount * SESSION_WORDS; offset++) {
       sessions[offset] = reader.readVarLong();
+    }
+  }
+
+  private void checkDefined(int alias) {
+    if (alias >= aliasCount) {
+      throw new MalformedDataException("row has the undefined alias " + alias);
     }
   }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RowFormatTest {
   private static final int WINDOW_CAPACITY = 7;
 
-  private final RequestRowReader reader = new RequestRowReader(WINDOW_CAPACITY);
+  private final RequestRowReader reader = new RequestRowReader();
   private final RequestRecord[] window = new RequestRecord[WINDOW_CAPACITY];
   private RequestRowWriter writer = new RequestRowWriter(1);
   private StreamAliases aliases = new StreamAliases();
@@ -73,9 +73,8 @@ class RowFormatTest {
         .isEqualTo(
             String.join(
                     "",
-                    "02 08000000 000800 b034c44906",
-                    "0c 00 00 00 0b 03 0e 07 64",
-                    "00 00 0700000000000000 01 a09c01 b009 64 c0843d 64")
+                    "02 15 00 00 0700000000000000 01 a09c01 b009 64 c0843d 64",
+                    "000800 06719201 0c8030823b202c01")
                 .replace(" ", ""));
   }
 
@@ -88,8 +87,8 @@ class RowFormatTest {
       records.add(createOrder(7, sequence, id));
     }
 
-    int rowBits = 8 + 11 + 3 + 14 + 7;
-    assertThat(assertRoundTrip(records)).hasSize(14 + (100 * rowBits + 10 * (63 - 3) + 7) / 8);
+    int rowBits = 8 + 1 + 3 + 14 + 7;
+    assertThat(assertRoundTrip(records)).hasSize(2 + 10 * Long.BYTES + (100 * rowBits + 7) / 8 + Long.BYTES);
   }
 
   @Test
@@ -123,7 +122,10 @@ class RowFormatTest {
     for (int count; (count = reader.readRecords(entry, aliases, window)) > 0; ) {
       Arrays.stream(window, 0, count).map(RowFormatTest::describeRecord).forEach(records::add);
     }
-    assertThat(entry.hasRemaining()).isFalse();
+    ByteReader header = new ByteReader(payload);
+    header.readVarInt();
+    header.skipBytes(header.readVarInt());
+    assertThat(entry.getPosition()).isEqualTo(header.getPosition());
     return records;
   }
 
