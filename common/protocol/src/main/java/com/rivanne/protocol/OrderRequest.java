@@ -35,6 +35,7 @@ public final class OrderRequest {
   private static final long[] EMPTY_EXTENSION = new long[ExtensionField.COUNT];
 
   private static final int DAY_SOURCE_SHIFT = 16;
+  private static final int CALLER_SOURCE = DaySource.CALLER.getCode();
   private static final int TRANSACT_TIME_SOURCE = DaySource.TRANSACT_TIME.getCode();
   private static final int DAY_SOURCE_COUNT = DaySource.values().length;
   private static final int DAY_MASK = (1 << DAY_SOURCE_SHIFT) - 1;
@@ -87,6 +88,11 @@ public final class OrderRequest {
 
   public DaySource getDaySource() {
     return DaySource.fromCode(dayStamp >>> DAY_SOURCE_SHIFT);
+  }
+
+  /** Returns whether the day's source is {@link DaySource#CALLER}. */
+  public boolean isDatedByCaller() {
+    return dayStamp >>> DAY_SOURCE_SHIFT == CALLER_SOURCE;
   }
 
   /** Returns whether the day's source is {@link DaySource#TRANSACT_TIME}. */

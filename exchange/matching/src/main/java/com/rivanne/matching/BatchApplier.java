@@ -57,6 +57,7 @@ final class BatchApplier {
     if (fillEpoch > shard.epochs.getOpenEpoch() && !shard.days.sealEpochs(fillEpoch - 1, 0)) {
       return false;
     }
+    admission.startRequests();
     boolean resumed = resumeOffset != NOT_SUSPENDED;
     if (!resumed && verdicts.hasRemaining()) {
       requests.startVerdicts(verdicts);
@@ -118,6 +119,7 @@ final class BatchApplier {
 
   /** Returns the number of requests before the first that suspends the entry. */
   private int applyWindow(Admission admission, RecordWindow window, ResultListener results) {
+    shard.streams.preloadStreams(window);
     requests.preloadRequests(window.getRequests(), window.getCount());
     bookPreloader.preloadRequests(window.getRequests(), window.getCount());
     for (int position = 0; position < window.getCount(); position++) {

@@ -27,6 +27,10 @@ final class ReferenceAdmission {
     days = components.days;
   }
 
+  boolean hasRejections() {
+    return !rejections.isEmpty();
+  }
+
   /** Returns whether a request with valid references repeats one that was rejected for them. */
   boolean repeatsRejectedRequest(OrderRequest request, Lookup lookup) {
     return rejections.findRejection(request, days.getOpenDay()) != null

@@ -80,6 +80,10 @@ public final class ReferenceRejections {
     return new RejectionPage(List.copyOf(rejections.subList(startIndex, endIndex)));
   }
 
+  boolean isEmpty() {
+    return rejections.isEmpty();
+  }
+
   /** Returns the rejection that {@code request} may be an attempt of, or null. */
   @Nullable ReferenceRejection findRejection(OrderRequest request, int openDay) {
     if (firms.isEmpty()

@@ -34,6 +34,10 @@ final class RejectionTable {
         : recordedDays.getOrDefault(createKey(request, lastDay), NOT_REJECTED);
   }
 
+  boolean isEmpty() {
+    return recordedDays.isEmpty();
+  }
+
   boolean hasCapacity(int firm) {
     return recordedDays.size() < MAX_COUNT && countsByFirm.get(firm) < MAX_COUNT_PER_FIRM;
   }

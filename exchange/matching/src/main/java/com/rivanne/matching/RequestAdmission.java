@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.history.Lookup;
+import com.rivanne.history.RequestIndex;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
 import com.rivanne.protocol.Action;
@@ -22,10 +23,24 @@ final class RequestAdmission implements Admission {
   private final SessionTable sessions;
   private final TradingDays days;
   private final TransactTimes transactTimes;
+  private final RequestIndex requests;
+  private final int shardId;
   private boolean diskFull;
+  // The highest trading day of an ordinary request, or -1 while orders are refused.
+  private int maxOrdinaryDay;
+  // Whether the shard has archived days, or rejections that its history lacks.
+  private boolean hasRecordsOutsideHistory;
+
+  private enum Screening {
+    PASSED,
+    ANSWERED,
+    PENDING
+  }
 
   RequestAdmission(ShardComponents shard) {
     history = shard.history;
+    requests = history.getRequests();
+    shardId = history.getShard();
     epochs = shard.epochs;
     markets = shard.markets;
     streams = shard.streams;
@@ -43,11 +58,17 @@ final class RequestAdmission implements Admission {
     days.getIdReuseDays().startBatch(true, days.getOpenDay());
   }
 
+  @Override
+  public void startRequests() {
+    maxOrdinaryDay = diskFull || epochs.isWindowFull() ? -1 : days.getOpenDay();
+    hasRecordsOutsideHistory = days.hasRecordsOutsideHistory() || references.hasRejections();
+  }
+
   /** See {@link ShardState#reportRecordedResult}. */
   Lookup reportRecordedResult(OrderRequest request, ResultListener results) {
     Lookup lookup =
-        markets.validateReferences(request, history.getShard()) == Reason.NONE
-            ? history.getRequests().findResultOutsideLog(request)
+        markets.validateReferences(request, shardId) == Reason.NONE
+            ? requests.findResultOutsideLog(request)
             : Lookup.ABSENT;
     if (lookup == Lookup.PENDING) {
       return lookup;
@@ -61,8 +82,8 @@ final class RequestAdmission implements Admission {
 
   /** See {@link ShardState#needsLogEntry}. */
   boolean needsLogEntry(OrderRequest request) {
-    return markets.validateReferences(request, history.getShard()) == Reason.NONE
-        && needsLogEntry(request, history.getRequests().findResultOutsideLog(request));
+    return markets.validateReferences(request, shardId) == Reason.NONE
+        && needsLogEntry(request, requests.findResultOutsideLog(request));
   }
 
   private boolean needsLogEntry(OrderRequest request, Lookup lookup) {
@@ -72,16 +93,58 @@ final class RequestAdmission implements Admission {
                 && findDayError(request, lookup) == Reason.NONE));
   }
 
-  /** Duplicate detection precedes every refusal, because "busy" claims that nothing was done. */
   @Override
   public boolean applyRequest(RequestRecord record, ResultListener results) {
     OrderRequest request = record.getRequest();
     boolean inOrder = streams.isInOrder(record);
-    Reason referenceError = markets.validateReferences(request, history.getShard());
-    Lookup lookup =
-        referenceError == Reason.NONE ? history.getRequests().findResult(request) : Lookup.ABSENT;
-    if (lookup == Lookup.PENDING) {
+    Reason referenceError = markets.validateReferences(request, shardId);
+    Lookup lookup = referenceError == Reason.NONE ? requests.findResult(request) : Lookup.ABSENT;
+    if (!inOrder
+        || referenceError != Reason.NONE
+        || lookup != Lookup.ABSENT
+        || !isOrdinary(request)) {
+      Screening screening = screenRequest(record, inOrder, referenceError, lookup, results);
+      if (screening != Screening.PASSED) {
+        startRequests();
+        return screening == Screening.ANSWERED;
+      }
+    } else {
+      days.trackIdReuse(request);
+    }
+    if (!engine.decideRequest(request, sessions.registerSession(record), results)) {
       return false;
+    }
+    streams.advanceStream(record);
+    return true;
+  }
+
+  /**
+   * Returns true only if {@link #screenRequest} would only track its ID and pass {@code request},
+   * given that it is in order, has valid references and has an unused ID.
+   */
+  private boolean isOrdinary(OrderRequest request) {
+    return request.getTradingDay() <= maxOrdinaryDay
+        && !request.isDatedByTransactTime()
+        && !request.hasOptionsOrExtension()
+        && !isSelfNamingCancel(request)
+        && !(hasRecordsOutsideHistory
+            && (days.matchesRecordOutsideHistory(request)
+                || references.repeatsRejectedRequest(request, Lookup.ABSENT)));
+  }
+
+  /**
+   * Answers a request that must not reach the engine. Duplicate detection precedes every refusal,
+   * because "busy" claims that nothing was done.
+   */
+  private Screening screenRequest(
+      RequestRecord record,
+      boolean inOrder,
+      Reason referenceError,
+      Lookup lookup,
+      ResultListener results) {
+    OrderRequest request = record.getRequest();
+    if (lookup == Lookup.PENDING) {
+      return Screening.PENDING;
     }
     if (referenceError == Reason.NONE) {
       transactTimes.addRequest(request);
@@ -90,7 +153,7 @@ final class RequestAdmission implements Admission {
       if (references.answerRequest(request, referenceError, inOrder, results)) {
         advanceStream(record, inOrder);
       }
-      return true;
+      return Screening.ANSWERED;
     }
     Reason refusal = findRefusal(request, inOrder);
     if (reportDecision(request, lookup, results)) {
@@ -101,12 +164,12 @@ final class RequestAdmission implements Admission {
           days.recordUsedIdRejection(request, lookup);
         }
       }
-      return true;
+      return Screening.ANSWERED;
     }
     if (refusal != Reason.NONE) {
       // Not final, so the stream does not advance and the same sequence may be sent again.
       results.onResult(refusal, OrderIds.NONE, 0);
-      return true;
+      return Screening.ANSWERED;
     }
     days.trackIdReuse(request);
     if (isPremature(request)) {
@@ -114,19 +177,19 @@ final class RequestAdmission implements Admission {
     } else if (request.isResolveOnly() || isSelfNamingCancel(request)) {
       engine.useUpOwnId(request, results);
     } else {
-      Lookup ambiguous =
-          request.isDatedByTransactTime() ? engine.findAmbiguousOriginal(request) : Lookup.ABSENT;
-      if (ambiguous == Lookup.FOUND) {
-        results.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);
-        return true;
-      }
-      if (ambiguous == Lookup.PENDING
-          || !engine.decideRequest(request, sessions.registerSession(record), results)) {
-        return false;
-      }
+      return request.isDatedByTransactTime() ? screenOriginal(request, results) : Screening.PASSED;
     }
-    advanceStream(record, inOrder);
-    return true;
+    streams.advanceStream(record);
+    return Screening.ANSWERED;
+  }
+
+  private Screening screenOriginal(OrderRequest request, ResultListener results) {
+    Lookup ambiguous = engine.findAmbiguousOriginal(request);
+    if (ambiguous == Lookup.FOUND) {
+      results.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);
+      return Screening.ANSWERED;
+    }
+    return ambiguous == Lookup.PENDING ? Screening.PENDING : Screening.PASSED;
   }
 
   /**
@@ -145,9 +208,7 @@ final class RequestAdmission implements Admission {
     } else if (lookup == Lookup.FOUND
         && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
       results.onResult(
-          history.getRequests().getFoundReason(),
-          history.getRequests().getFoundOrderId(),
-          history.getRequests().getFoundDay());
+          requests.getFoundReason(), requests.getFoundOrderId(), requests.getFoundDay());
     } else {
       return false;
     }

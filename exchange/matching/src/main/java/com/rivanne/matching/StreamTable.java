@@ -40,9 +40,22 @@ final class StreamTable {
   private int streamCount;
   private int selectedSlot;
 
+  // Only written, so that the compiler cannot remove the loads of preloadStreams.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
+
   StreamTable(long hashSeed, IntSupplier maxStreams) {
     this.hashSeed = hashSeed;
     this.maxStreams = maxStreams;
+  }
+
+  /** Reads the slots of the window's streams into the CPU cache. */
+  void preloadStreams(RecordWindow window) {
+    long sum = 0;
+    for (int index = 0; index < window.getCount(); index++) {
+      sum += words[(window.getRecord(index).getAlias() * SLOT_WORDS) & (words.length - 1)];
+    }
+    loadSink = sum;
   }
 
   /** Returns whether deciding {@code record} now keeps the send order of its stream. */

@@ -84,6 +84,21 @@ public final class TradingDays {
         : checkArchivedIds(request, lookup, request.getDaySource() != DaySource.CALLER);
   }
 
+  /** Returns whether a day is archived, or a premature request is stored. */
+  boolean hasRecordsOutsideHistory() {
+    return firstRetainedDay > 0 || !prematureRequests.isEmpty();
+  }
+
+  /**
+   * Returns whether a request with an unused ID is a stored premature one, or is refused for an
+   * archived day.
+   */
+  boolean matchesRecordOutsideHistory(OrderRequest request) {
+    return prematureRequests.findRecordedDay(request, request.getTradingDay())
+            != RejectionTable.NOT_REJECTED
+        || checkArchivedDays(request, Lookup.ABSENT) != Reason.NONE;
+  }
+
   /** As {@link #checkArchivedDays}, under cluster versions 1 to 3. */
   Reason checkArchivedDaysOfVersion3(OrderRequest request, Lookup lookup) {
     return firstRetainedDay == 0 ? Reason.NONE : checkArchivedIds(request, lookup, false);
@@ -144,7 +159,7 @@ public final class TradingDays {
   /** Call before {@code request} uses its own ID or uses up its original ID. */
   void trackIdReuse(OrderRequest request) {
     // Any other request uses an ID only if neither a retained nor an archived day had it.
-    if (request.getDaySource() == DaySource.CALLER
+    if (request.isDatedByCaller()
         || request.isDatedByTransactTime()
         || (firstRetainedDay > 0
             && request.hasOriginalId()

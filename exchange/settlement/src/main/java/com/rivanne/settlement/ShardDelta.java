@@ -25,6 +25,11 @@ public record ShardDelta(
   static ShardDelta readFrom(ByteReader reader) {
     long epoch = reader.readVarLong();
     int fillCount = reader.readVarInt();
-    return new ShardDelta(epoch, fillCount, reader.readLong(), FillTotals.readFrom(reader), FillWords.readFills(reader, fillCount));
+    return new ShardDelta(
+        epoch,
+        fillCount,
+        reader.readLong(),
+        FillTotals.readFrom(reader),
+        FillWords.readFills(reader, fillCount));
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.cluster.ledger.NetsReader;
-import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Limits;
 import java.math.BigInteger;
 import java.util.HashMap;

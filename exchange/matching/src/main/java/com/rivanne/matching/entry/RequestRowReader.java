@@ -17,7 +17,8 @@ public final class RequestRowReader {
   private int remainingCount;
   private int suffixEndOffset;
   // In bits from the start of the entry's array.
-  private long nextPosition;
+  private long nextRowPosition;
+  private long tailPosition;
   private long endPosition;
 
   private int flagsWidth;
@@ -38,6 +39,10 @@ public final class RequestRowReader {
   private int termsWidth;
   private long termsMask;
 
+  // Only written, so that the compiler cannot remove the loads of preloadAliases.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
+
   /** Starts to read the rows that take the rest of {@code entry}. */
   public void startRows(ByteReader entry) {
     remainingCount = entry.readVarInt();
@@ -45,10 +50,12 @@ public final class RequestRowReader {
     int suffixOffset = entry.skipBytes(suffixByteCount);
     suffixEndOffset = entry.getPosition();
     entry.skipBytes(entry.getRemaining() - Long.BYTES);
-    nextPosition = (long) Byte.SIZE * suffixEndOffset;
+    nextRowPosition = (long) Byte.SIZE * suffixEndOffset;
     endPosition = (long) Byte.SIZE * entry.getPosition();
     setLayout(entry.readLong());
+    tailPosition = nextRowPosition + (long) remainingCount * (headWidth + stepsWidth);
     entry.setPosition(suffixOffset);
+    checkPositions(entry);
   }
 
   /** Decodes the next rows of {@code entry} into {@code records}, and returns their number. */
@@ -56,32 +63,38 @@ public final class RequestRowReader {
     int count = Math.min(remainingCount, records.length);
     remainingCount -= count;
     byte[] bytes = entry.getArray();
-    long position = nextPosition;
+    preloadAliases(bytes, aliases, count);
+    long position = nextRowPosition;
     for (int index = 0; index < count; index++) {
-      position = readRow(entry, bytes, position, aliases, records[index]);
+      readRow(entry, bytes, position, aliases, records[index]);
+      position += headWidth + stepsWidth;
     }
-    nextPosition = position;
-    if (position > endPosition || entry.getPosition() > suffixEndOffset) {
-      throw new MalformedDataException(
-          "rows end at bit %d and their suffixes at byte %d, expected at most %d and %d"
-              .formatted(position, entry.getPosition(), endPosition, suffixEndOffset));
-    }
+    nextRowPosition = position;
+    checkPositions(entry);
     return count;
   }
 
-  /** Returns the position after the row. */
-  private long readRow(
-      ByteReader entry, byte[] bytes, long rowPosition, StreamAliases aliases, RequestRecord record) {
-    long head = getBits(bytes, rowPosition);
-    long position = rowPosition + headWidth;
+  /** Reads the aliases of the next rows into the CPU cache, with overlapping misses. */
+  private void preloadAliases(byte[] bytes, StreamAliases aliases, int count) {
+    int rowWidth = headWidth + stepsWidth;
+    long position = nextRowPosition + flagsWidth;
+    long sum = 0;
+    for (int index = 0; index < count; index++, position += rowWidth) {
+      sum += aliases.preloadAlias((int) getBits(bytes, position) & aliasMask);
+    }
+    loadSink = sum;
+  }
+
+  private void readRow(
+      ByteReader entry, byte[] bytes, long position, StreamAliases aliases, RequestRecord record) {
+    long head = getBits(bytes, position);
     int flags = (int) head & flagsMask;
     int alias = (int) (head >>> flagsWidth) & aliasMask;
     OrderRequest request = record.setAlias(alias).getRequest().setAttributes(flags);
     if (flags >= RowFormat.SEQUENCE_GAP && !readRareFields(entry, flags, aliases, record)) {
-      return position;
+      return;
     }
-    long steps = getBits(bytes, position);
-    position += stepsWidth;
+    long steps = getBits(bytes, position + headWidth);
     aliases.copyNextRequest(
         alias,
         (int) (steps << -firmWidth >> -firmWidth),
@@ -98,15 +111,15 @@ public final class RequestRowReader {
       aliases.setBaseId(alias, id);
       request.getClientOrderId().setNumber(id);
       if (OrderRequest.countOriginalIds(flags) != 0) {
-        long step = getBits(bytes, position) << -originalIdWidth >> -originalIdWidth;
-        position += originalIdWidth;
+        long step = getBits(bytes, tailPosition) << -originalIdWidth >> -originalIdWidth;
+        tailPosition += originalIdWidth;
         request.getOriginalClientOrderId().setNumber(id + step);
       }
     }
     int termsFlag = -OrderRequest.countTerms(flags);
-    long terms = getBits(bytes, position) & termsMask & termsFlag;
+    long terms = getBits(bytes, tailPosition) & termsMask & termsFlag;
+    tailPosition += termsWidth & termsFlag;
     request.setPrice((terms & priceMask) * priceUnit).setQuantity(terms >>> priceWidth);
-    return position + (termsWidth & termsFlag);
   }
 
   /** Reads the suffix up to its IDs. Returns false for a literal, which is then complete. */
@@ -136,6 +149,14 @@ public final class RequestRowReader {
     aliases.offerWideId(record.getAlias(), id);
     if (request.hasOriginalId()) {
       request.getOriginalClientOrderId().setNumber(entry.readLong());
+    }
+  }
+
+  private void checkPositions(ByteReader entry) {
+    if (tailPosition > endPosition || entry.getPosition() > suffixEndOffset) {
+      throw new MalformedDataException(
+          "rows end at bit %d and their suffixes at byte %d, expected at most %d and %d"
+              .formatted(tailPosition, entry.getPosition(), endPosition, suffixEndOffset));
     }
   }
 

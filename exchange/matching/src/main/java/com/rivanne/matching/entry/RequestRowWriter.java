@@ -82,6 +82,7 @@ public final class RequestRowWriter {
     } else {
       alias = addLiteral(alias, record);
       flags = LITERAL;
+      Arrays.fill(rows, offset, offset + FIELD_COUNT, 0);
     }
     rows[offset + FLAGS] = flags;
     rows[offset + ALIAS] = alias;
@@ -128,19 +129,20 @@ public final class RequestRowWriter {
     entry.ensureWritable(endOffset * Integer.BYTES + Long.BYTES);
     BitWriter bits = new BitWriter(entry.getArray(), entry.getLength());
     for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
-      int flags = rows[offset + FLAGS];
-      // A literal's other fields are left over from an earlier entry.
-      long instrument = flags == LITERAL ? 0 : rows[offset + INSTRUMENT] >>> instrumentShift;
+      long instrument = (rows[offset + INSTRUMENT] >>> instrumentShift) & instrumentMask;
       bits.writeBits(
-          ((instrument & instrumentMask) << aliasWidth | rows[offset + ALIAS]) << flagsWidth | flags,
+          (instrument << aliasWidth | rows[offset + ALIAS]) << flagsWidth | rows[offset + FLAGS],
           flagsWidth + aliasWidth + instrumentWidth);
-      if (flags == LITERAL) {
-        continue;
-      }
       long steps =
           (long) rows[offset + ID_STEP] << firmWidth
               | (rows[offset + FIRM_STEP] & createMask(firmWidth));
       bits.writeBits(steps & createMask(firmWidth + idWidth), firmWidth + idWidth);
+    }
+    for (int offset = 0; offset < endOffset; offset += FIELD_COUNT) {
+      int flags = rows[offset + FLAGS];
+      if (flags == LITERAL) {
+        continue;
+      }
       if (OrderRequest.countOriginalIds(flags) != 0 && (flags & (WIDE_IDS | TEXT_IDS)) == 0) {
         bits.writeBits(
             rows[offset + ORIGINAL_ID_STEP] & createMask(originalIdWidth), originalIdWidth);

@@ -3,11 +3,13 @@ package com.rivanne.matching.entry;
 /**
  * The encoding of a log entry's requests. A row holds what differs from the previous request of its
  * stream, which {@link StreamAliases} remembers. Each bit field has one width in an entry, and one
- * load reads the fields of a head, of steps or of terms.
+ * load reads the fields of a head, of steps or of terms. Rows have one length, so their aliases can
+ * be preloaded.
  *
  * <pre>
- * rows   = count:varint byteCount:varint suffix* row* padding layout:i64
- * row    = head [steps [originalIdStep] [terms], unless it is a literal]
+ * rows   = count:varint byteCount:varint suffix* row* tail* padding layout:i64
+ * row    = head steps
+ * tail   = [originalIdStep] [terms], unless the row is a literal
  * head   = flags alias instrument
  * steps  = firmStep idStep
  * terms  = price quantity

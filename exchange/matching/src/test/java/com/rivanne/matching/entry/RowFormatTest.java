@@ -74,7 +74,7 @@ class RowFormatTest {
             String.join(
                     "",
                     "02 15 00 00 0700000000000000 01 a09c01 b009 64 c0843d 64",
-                    "000800 06719201 0c8030823b202c01")
+                    "000800 60102719 0c8030823b202c01")
                 .replace(" ", ""));
   }
 
@@ -88,7 +88,8 @@ class RowFormatTest {
     }
 
     int rowBits = 8 + 1 + 3 + 14 + 7;
-    assertThat(assertRoundTrip(records)).hasSize(2 + 10 * Long.BYTES + (100 * rowBits + 7) / 8 + Long.BYTES);
+    assertThat(assertRoundTrip(records))
+        .hasSize(2 + 10 * Long.BYTES + (100 * rowBits + 7) / 8 + Long.BYTES);
   }
 
   @Test
