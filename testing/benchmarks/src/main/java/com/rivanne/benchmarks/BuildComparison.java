@@ -41,6 +41,7 @@ public final class BuildComparison {
   }
 
   public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
+    System.getProperties().putIfAbsent(FlowRecorder.SEED_PROPERTY, "" + System.nanoTime());
     List<BuildComparison> builds = new ArrayList<>();
     for (int index = 1; index < arguments.length; index++) {
       builds.add(new BuildComparison(arguments[index], arguments[0]));

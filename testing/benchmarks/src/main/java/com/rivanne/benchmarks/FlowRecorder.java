@@ -30,6 +30,9 @@ import org.agrona.collections.LongArrayQueue;
  * of its own, and the generator's tracker verifies their answers. Not thread-safe.
  */
 final class FlowRecorder implements AutoCloseable {
+  /** The seed decides which shards are busiest, and thus the leaders' share of the requests. */
+  static final String SEED_PROPERTY = "rivanne.benchmark.seed";
+
   private static final double BURST_DURATION_S = TimeUnit.HOURS.toSeconds(12);
   private static final long END_OF_TIME_NS = TimeUnit.DAYS.toNanos(1);
   private static final int SETTLEMENT_LAG_EPOCHS = 2;
@@ -60,7 +63,7 @@ final class FlowRecorder implements AutoCloseable {
             .withBurstDuration(BURST_DURATION_S);
     requestsPerEpoch = (long) (workload.rate() * ShardEpochs.EPOCH_DURATION_NS / 1e9);
     FirmSet firms = FirmSet.ofRange(1, Venue.FIRM_COUNT);
-    SplittableRandom random = new SplittableRandom();
+    SplittableRandom random = new SplittableRandom(Long.getLong(SEED_PROPERTY, System.nanoTime()));
     plan = new TrafficPlan(workload, firms, venue.createReferenceData(), random);
     tracker = new RequestTracker(plan, firms, violations);
     tracker.setFirstEpoch(1);
