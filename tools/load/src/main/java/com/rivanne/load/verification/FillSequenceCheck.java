@@ -33,7 +33,7 @@ public final class FillSequenceCheck {
   private final long[] sequences = new long[BUFFER_SIZE];
   private final long[] terms = new long[BUFFER_SIZE];
   private final long[] sequenceSteps = new long[BUFFER_SIZE];
-  // Twice the instrument ID, plus 1 for an aggressive side.
+  // Twice the instrument ID, plus 1 for the side of isPrimaryFill.
   private final int[] instrumentSides = new int[BUFFER_SIZE];
   private int bufferedCount;
 
@@ -63,21 +63,21 @@ public final class FillSequenceCheck {
     }
     for (int index = 0; index < bufferedCount; index++) {
       // Arithmetic, because the CPU cannot predict a branch on the side.
-      long aggressorBit = instrumentSides[index] & 1;
+      long primaryBit = instrumentSides[index] & 1;
       addDigest(
           DIGEST_WORDS * (instrumentSides[index] >> 1),
           sequences[index],
           sequences[index],
-          -aggressorBit & sequenceSteps[index],
-          (2 * aggressorBit - 1) * terms[index]);
+          -primaryBit & sequenceSteps[index],
+          (2 * primaryBit - 1) * terms[index]);
     }
     bufferedCount = 0;
     return words;
   }
 
   public void addFill(ExecutionReport fill) {
-    int aggressorBit = fill.isAggressor() ? 1 : 0;
-    int passiveSideCode = fill.getSideCode() ^ aggressorBit;
+    int primaryBit = fill.isPrimaryFill() ? 1 : 0;
+    int passiveSideCode = fill.getSideCode() ^ primaryBit;
     int index = bufferedCount++;
     sequences[index] = fill.getFillSequence();
     // The factors are odd, so that a change of any one term changes the hash.
@@ -86,7 +86,7 @@ public final class FillSequenceCheck {
             + passiveSideCode
             + PRICE_FACTOR * fill.getPrice()
             + QUANTITY_FACTOR * fill.getQuantity();
-    instrumentSides[index] = 2 * fill.getInstrumentId() + aggressorBit;
+    instrumentSides[index] = 2 * fill.getInstrumentId() + primaryBit;
     if (bufferedCount == BUFFER_SIZE) {
       flushBuffer();
     }
