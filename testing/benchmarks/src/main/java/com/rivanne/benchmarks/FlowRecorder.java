@@ -149,7 +149,7 @@ final class FlowRecorder implements AutoCloseable {
       long streamId = BitMixer.mixBits(connection);
       record.getRequest().copyFrom(request);
       record.setStreamPosition(streamId, ++sequenceByConnection[connection], false);
-      record.writeTo(records);
+      record.writeToBatch(records);
       correlationIds.addLong(correlationId);
     }
 

@@ -23,7 +23,8 @@ import com.rivanne.protocol.Prices;
  * <p>Numbers without a type are varints. The attributes are those of {@link
  * OrderRequest#writeAttributes}, with "requires predecessor" as their flag. The day stamp is {@link
  * OrderRequest#getDayStamp}. A reference, which only entries before cluster version 5 have, starts
- * {@code distance} bytes after the literal that it repeats.
+ * {@code distance} bytes after the literal that it repeats. In a gateway's batch, {@link
+ * FixedRecordFormat} may replace everything after the session.
  */
 public final class RequestRecord {
   /** Above every alias. */
@@ -97,12 +98,18 @@ public final class RequestRecord {
     return this;
   }
 
-  public void writeTo(ByteWriter writer) {
-    if (hasSession()) {
-      writer.writeByte(SESSION_PREFIX);
-      writer.writeVarInt(gracePeriodMs);
-      writer.writeLong(sessionId);
+  /** Writes the record for a gateway's batch, in the form that is fastest to write and read. */
+  public void writeToBatch(ByteWriter writer) {
+    if (FixedRecordFormat.canWrite(this)) {
+      writeSession(writer);
+      FixedRecordFormat.writeRecord(writer, this);
+    } else {
+      writeTo(writer);
     }
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writeSession(writer);
     request.writeAttributes(writer, predecessorRequired ? REQUIRES_PREDECESSOR : 0);
     writer.writeVarLong(2L * request.getDayStamp());
     writer.writeLong(streamId);
@@ -124,6 +131,9 @@ public final class RequestRecord {
       gracePeriodMs = reader.readVarInt();
       sessionId = reader.readLong();
       attributes = reader.readByte();
+    }
+    if (attributes == FixedRecordFormat.PREFIX) {
+      return FixedRecordFormat.readRecord(reader, this);
     }
     predecessorRequired = (attributes & REQUIRES_PREDECESSOR) != 0;
     request.readAttributes(attributes, reader);
@@ -155,6 +165,14 @@ public final class RequestRecord {
       request.getOriginalClientOrderId().clear();
     } else {
       readRequiredId(reader, request.getOriginalClientOrderId());
+    }
+  }
+
+  private void writeSession(ByteWriter writer) {
+    if (hasSession()) {
+      writer.writeByte(SESSION_PREFIX);
+      writer.writeVarInt(gracePeriodMs);
+      writer.writeLong(sessionId);
     }
   }
 

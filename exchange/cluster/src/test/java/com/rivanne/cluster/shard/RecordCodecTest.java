@@ -8,6 +8,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
@@ -44,6 +45,35 @@ class RecordCodecTest {
       assertThat(actual.isPredecessorRequired()).isEqualTo(expected.isPredecessorRequired());
     }
     assertThat(reader.hasRemaining()).isFalse();
+  }
+
+  @Property(tries = 2000, seed = "4")
+  void shouldReadTheSameRequestFromABatchAsFromTheLog(@ForAll long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    RequestRecord sent = drawRequest(random).setSession(random.nextLong(), random.nextInt(2));
+    OrderRequest request = sent.getRequest().setOptions(random.nextInt(8));
+    request.setFirm(request.getFirm() >>> random.nextInt(8));
+    request.setInstrumentId(request.getInstrumentId() << random.nextInt(2));
+    request.setPrice(drawLong(random) >>> 28).setQuantity(drawLong(random) >>> 32);
+    request.setTradingDay(request.getTradingDay(), DaySource.fromCode(random.nextInt(3)));
+    request.setTransactTimeUs(random.nextInt(4) / 3);
+    ByteWriter batch = new ByteWriter();
+    sent.writeToBatch(batch);
+
+    ByteReader reader = new ByteReader(batch.toByteArray());
+    RequestRecord received = drawRequest(random).readFrom(reader);
+
+    assertThat(reader.hasRemaining()).isFalse();
+    assertThat(encodeForLog(received)).isEqualTo(encodeForLog(sent));
+    assertThat(received.getRequest())
+        .hasToString(
+            new RequestRecord()
+                .readFrom(new ByteReader(encodeForLog(sent)))
+                .getRequest()
+                .toString());
+    ByteReader truncated = new ByteReader(batch.getArray(), 0, random.nextInt(batch.getLength()));
+    assertThatThrownBy(() -> received.readFrom(truncated))
+        .isInstanceOf(MalformedDataException.class);
   }
 
   @Test
@@ -109,6 +139,12 @@ class RecordCodecTest {
         .containsExactly(5L, 100L, 200L, 9L);
     reports.forEach(expected -> assertThat(reader.readReport()).hasToString(expected.toString()));
     assertThat(reader.hasNextReport()).isFalse();
+  }
+
+  private static byte[] encodeForLog(RequestRecord requestRecord) {
+    ByteWriter writer = new ByteWriter();
+    requestRecord.writeTo(writer);
+    return writer.toByteArray();
   }
 
   private static RequestRecord drawRequest(RandomGenerator random) {

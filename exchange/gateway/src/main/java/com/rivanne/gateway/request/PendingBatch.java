@@ -99,7 +99,7 @@ final class PendingBatch {
     if (offset == senders.length) {
       senders = Arrays.copyOf(senders, 2 * offset);
     }
-    request.writeTo(records);
+    request.writeToBatch(records);
     senders[offset] = session.getSlot();
     senders[offset + 1] = request.getSequence();
     sessions.addRequestCount(session.getSlot(), shard, 1);

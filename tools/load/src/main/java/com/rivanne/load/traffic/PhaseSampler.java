@@ -100,7 +100,9 @@ final class PhaseSampler {
         (long) (plan.getInitialMidTicks() + trendTicksPerNs * (double) (scheduledNs - startNs));
     int takerFlag = RequestTemplate.testTaker(template);
     long passiveTicks =
-        plan.getOverlapTicks() - 1 - (long) (passiveOffsets.drawValue(1 - takerFlag) * meanPassiveOffsetTicks);
+        plan.getOverlapTicks()
+            - 1
+            - (long) (passiveOffsets.drawValue(1 - takerFlag) * meanPassiveOffsetTicks);
     long ticksPastMid = Flags.selectValue(takerFlag, aggressiveOffsetTicks, passiveTicks);
     return Math.clamp(midTicks + (1 - 2L * sellFlag) * ticksPastMid, 1, MAX_PRICE_TICKS);
   }
