@@ -36,7 +36,8 @@ final class SettingsGenerator {
             /* maxLinkBacklogBytes= */ choices.pickOne(List.of(1 << 10, 16 << 10)),
             /* minBalancedBytesPerSecond= */ balancingLoad
                 ? choices.pickOne(List.of(64, 1 << 10))
-                : Integer.MAX_VALUE);
+                : Integer.MAX_VALUE,
+            /* minOffloadedRequestsPerSecond= */ balancingLoad ? 20 : Integer.MAX_VALUE);
     return new NodeSettings(replication, matching, small.ledger(), small.gateway());
   }
 }

@@ -14,6 +14,8 @@ import com.rivanne.matching.ShardLimits;
  * @param maxLinkBacklogBytes feed frames are dropped while a link has more bytes queued
  * @param minBalancedBytesPerSecond the log rate of a node below which it does not balance load,
  *     because samples would be mostly noise
+ * @param minOffloadedRequestsPerSecond the rate of one shard from which other loops take over the
+ *     gateway sockets of its leader's loop
  */
 public record MatchingConfig(
     ShardLimits limits,
@@ -22,16 +24,17 @@ public record MatchingConfig(
     int targetEntryBytes,
     int reportFrameBytes,
     int maxLinkBacklogBytes,
-    int minBalancedBytesPerSecond) {
+    int minBalancedBytesPerSecond,
+    int minOffloadedRequestsPerSecond) {
   public static final MatchingConfig DEFAULT =
       new MatchingConfig(
-          ShardLimits.DEFAULT, HistoryConfig.DEFAULT, 2, 32 << 10, 1 << 20, 16 << 20, 64 << 10);
+          ShardLimits.DEFAULT, HistoryConfig.DEFAULT, 2, 32 << 10, 1 << 20, 16 << 20, 64 << 10, 600_000);
 
   /** Sizes at which a short test splits entries, pages and feed frames. */
   public static final MatchingConfig SMALL =
-      new MatchingConfig(ShardLimits.DEFAULT, HistoryConfig.SMALL, 2, 256, 512, 16 << 10, 512);
+      new MatchingConfig(ShardLimits.DEFAULT, HistoryConfig.SMALL, 2, 256, 512, 16 << 10, 512, 100);
 
   public static final MatchingConfig WARM_UP =
       new MatchingConfig(
-          ShardLimits.DEFAULT, HistoryConfig.WARM_UP, 2, 4 << 10, 256 << 10, 1 << 20, 32 << 10);
+          ShardLimits.DEFAULT, HistoryConfig.WARM_UP, 2, 4 << 10, 256 << 10, 1 << 20, 32 << 10, 50_000);
 }

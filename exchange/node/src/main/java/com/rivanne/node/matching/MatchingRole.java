@@ -22,6 +22,7 @@ import com.rivanne.storage.Directory;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.MovableExecutor;
+import com.rivanne.transport.OffloadableConnection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,9 @@ public final class MatchingRole implements StateMachineFactory {
     EventLoop loop = host.getEventLoops().get(loopIndex);
     ClusterConfig cluster = view.getConfig();
     hashSeed = loop.getRandom().nextLong();
-    var shardService = new ShardService(cluster, new SessionPresence(loop));
+    var offloader =
+        new SocketOffloader(loop, host.getEventLoops(), config.minOffloadedRequestsPerSecond());
+    var shardService = new ShardService(cluster, new SessionPresence(loop), offloader);
     var retryCache = new RetryCache(config.history().retryCacheCapacity());
     context =
         new MatchingContext(
@@ -66,7 +69,10 @@ public final class MatchingRole implements StateMachineFactory {
             new HashMap<>());
     loop.scheduleRepeating(RetryCache.EVICTION_INTERVAL.toNanos(), retryCache::evictOldGeneration);
     loop.scheduleRepeating(SessionPresence.TICK_INTERVAL.toNanos(), shardService::onTick);
-    host.listen(loopIndex, ServiceId.SHARD, shardService);
+    host.listen(
+        loopIndex,
+        ServiceId.SHARD,
+        OffloadableConnection.createAcceptor(loop, shardService::acceptLink));
   }
 
   public boolean isLedgerUnreachable() {

@@ -60,6 +60,7 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   private final IntArrayQueue runLengths = new IntArrayQueue();
   private int pendingRequestCount;
   private long answeredRequestCount;
+  private long receivedRequestCount;
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
 
@@ -139,8 +140,16 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   }
 
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
+    receivedRequestCount += batch.getRequestCount();
     admission.addBatch(queue, batch, records, loop.getTimeNs());
     scheduleDueEntry();
+  }
+
+  /** Returns the number of requests that have arrived since the previous call. */
+  long takeReceivedCount() {
+    long requestCount = receivedRequestCount;
+    receivedRequestCount = 0;
+    return requestCount;
   }
 
   @Override

@@ -19,9 +19,9 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.node.control.LinkPresence;
 import com.rivanne.node.control.SessionPresence;
 import com.rivanne.protocol.Reason;
-import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.OffloadableConnection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Serves the gateways on one event loop, which owns it. It keeps one {@link GatewayChannel} for
  * each pair of an open link and a led shard, and routes each message to its channel.
  */
-final class ShardService implements Acceptor {
+final class ShardService {
   // A gateway that sends requests but reads no answers is disconnected at this backlog.
   private static final long MAX_QUEUED_BYTES = 128L << 20;
   // Four ping intervals. A gateway pings only after an answer, so a ping proves both directions.
@@ -45,15 +45,16 @@ final class ShardService implements Acceptor {
 
   private final ReportRouter reportRouter = new ReportRouter();
   private final SessionPresence sessionPresence;
+  private final SocketOffloader offloader;
   private int connectedGatewayCount;
 
-  ShardService(ClusterConfig cluster, SessionPresence sessionPresence) {
+  ShardService(ClusterConfig cluster, SessionPresence sessionPresence, SocketOffloader offloader) {
+    this.offloader = offloader;
     this.sessionPresence = sessionPresence;
     this.cluster = cluster;
   }
 
-  @Override
-  public ConnectionHandler accept(Connection connection) {
+  ConnectionHandler acceptLink(OffloadableConnection connection) {
     return new Link(connection);
   }
 
@@ -90,12 +91,17 @@ final class ShardService implements Acceptor {
     }
     connectedGatewayCount = connectedGatewayIds.cardinality();
     sessionPresence.onTick();
-    leaders.forEach(ShardLeader::checkTime);
+    long maxRequestCount = 0;
+    for (ShardLeader leader : leaders) {
+      leader.checkTime();
+      maxRequestCount = Math.max(maxRequestCount, leader.getPipeline().takeReceivedCount());
+    }
+    offloader.moveSockets(maxRequestCount, links.stream().map(link -> link.connection).toList());
   }
 
   /** The connection from one gateway loop. */
   private final class Link implements ConnectionHandler {
-    private final Connection connection;
+    private final OffloadableConnection connection;
     private final LinkPresence presence;
     private final @Nullable GatewayChannel[] channelsByShard =
         new GatewayChannel[cluster.getShardCount()];
@@ -103,7 +109,7 @@ final class ShardService implements Acceptor {
     private int linkIndex;
     private long ticksSincePing = MAX_TICKS_BETWEEN_PINGS;
 
-    Link(Connection connection) {
+    Link(OffloadableConnection connection) {
       this.connection = connection;
       presence = sessionPresence.addLink(connection);
     }
