@@ -44,25 +44,42 @@ public final class ReportWriter {
       long afterSequence,
       long throughSequence,
       long openEpoch) {
+    drainReports(
+        beginFeed(connection, shard, filterVersion, afterSequence, throughSequence, openEpoch));
+    connection.endFrame();
+  }
+
+  /** As {@link #sendFeed}, but the caller appends the packed reports and ends the frame. */
+  public static ByteWriter beginFeed(
+      Connection connection,
+      int shard,
+      long filterVersion,
+      long afterSequence,
+      long throughSequence,
+      long openEpoch) {
     ByteWriter frame = ShardMessageType.FEED.beginFrame(connection);
     frame.writeVarLong(filterVersion);
     frame.writeVarLong(openEpoch);
-    drainRange(frame, shard, afterSequence, throughSequence);
-    connection.endFrame();
+    writeRange(frame, shard, afterSequence, throughSequence);
+    return frame;
   }
 
   /** Sends the buffered reports as the answer to {@code request} and clears the buffer. */
   public void sendPage(Connection connection, PageRequest request, long throughSequence) {
     ByteWriter frame = ShardMessageType.PAGE.beginFrame(connection);
     frame.writeVarLong(request.pageId());
-    drainRange(frame, request.shard(), request.afterSequence(), throughSequence);
+    writeRange(frame, request.shard(), request.afterSequence(), throughSequence);
+    drainReports(frame);
     connection.endFrame();
   }
 
-  private void drainRange(ByteWriter frame, int shard, long afterSequence, long throughSequence) {
+  private static void writeRange(ByteWriter frame, int shard, long afterSequence, long throughSequence) {
     frame.writeVarInt(shard);
     frame.writeVarLong(afterSequence);
     frame.writeVarLong(throughSequence - afterSequence);
+  }
+
+  private void drainReports(ByteWriter frame) {
     frame.writeBytes(records);
     clear();
   }

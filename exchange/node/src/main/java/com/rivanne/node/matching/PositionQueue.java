@@ -51,11 +51,13 @@ final class PositionQueue {
     return nextPosition;
   }
 
-  long removePosition() {
-    long position = peekPosition();
-    nextPosition++;
-    remainingCount--;
-    return position;
+  /** Removes up to {@code maxCount} positions of the first run, and returns their number. */
+  int removeRun(int maxCount) {
+    peekPosition();
+    int count = Math.min(maxCount, remainingCount);
+    nextPosition += count;
+    remainingCount -= count;
+    return count;
   }
 
   /** Returns the arrival time of the position that was last peeked or removed. */
@@ -66,10 +68,8 @@ final class PositionQueue {
   void movePositions(int count, PositionQueue target) {
     for (int unmovedCount = count; unmovedCount > 0; ) {
       long position = peekPosition();
-      int runLength = Math.min(unmovedCount, remainingCount);
+      int runLength = removeRun(unmovedCount);
       target.addRun(position, runLength, arrivalTimeNs);
-      nextPosition += runLength;
-      remainingCount -= runLength;
       unmovedCount -= runLength;
     }
   }

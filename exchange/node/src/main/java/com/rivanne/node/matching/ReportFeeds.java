@@ -2,10 +2,13 @@ package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.ReportWriter;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.ReportSink;
 import com.rivanne.matching.ShardState;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.PackedReport;
 import com.rivanne.transport.Connection;
 import java.util.Arrays;
 import java.util.Objects;
@@ -13,18 +16,18 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a shard's new reports to each link that selects them. A slow link never slows matching:
- * its frames are dropped, and its gateway fills the gap with pages. Owned by the shard's event
- * loop.
+ * Streams a shard's new reports to each link that selects them. The state machine only appends them
+ * to one buffer, from which a separate pass routes them. A slow link never slows matching: its
+ * frames are dropped, and its gateway fills the gap with pages. Owned by the shard's event loop.
  */
 final class ReportFeeds implements ReportSink {
   private final ShardState state;
   private final MatchingConfig config;
   private final ReportRouter router;
-  // The links whose feeds got a report since the last flush. One can appear twice.
+  private final ByteWriter reports;
+  private final ByteReader reader = new ByteReader();
+  // The links that have got a report in the current pass.
   private final IntArrayList writtenLinks = new IntArrayList();
-  // Always empty.
-  private final ReportWriter noReports = new ReportWriter();
   private @Nullable Feed[] feedsByLink = {};
   private long announcedEpoch;
 
@@ -32,7 +35,8 @@ final class ReportFeeds implements ReportSink {
     this.router = router;
     this.state = state;
     this.config = config;
-    this.announcedEpoch = state.getEpochs().getOpenEpoch();
+    reports = router.getReportBuffer();
+    announcedEpoch = state.getEpochs().getOpenEpoch();
   }
 
   /** Starts a feed at the head of the history, and announces that position. */
@@ -51,34 +55,56 @@ final class ReportFeeds implements ReportSink {
   }
 
   /**
-   * Sends the buffered reports, which must happen before another shard of the loop applies an
-   * entry. After a seal, idle feeds also get a frame, with the open epoch.
+   * Sends the buffered reports, which must happen after each attempt to apply an entry. After a
+   * seal, idle feeds also get a frame, with the open epoch.
    */
   void flushFeeds() {
+    if (!reports.isEmpty()) {
+      routeReports(state.getHistory().getLastSequence());
+    }
     long openEpoch = state.getEpochs().getOpenEpoch();
     if (openEpoch != announcedEpoch) {
+      announcedEpoch = openEpoch;
       Arrays.stream(feedsByLink).filter(Objects::nonNull).forEach(Feed::sendThroughHead);
     }
-    for (int index = 0; index < writtenLinks.size(); index++) {
-      Feed feed = feedsByLink[writtenLinks.getInt(index)];
-      if (feed != null && feed.hasReports) {
-        feed.sendThroughHead();
-      }
-    }
-    writtenLinks.clear();
-    announcedEpoch = openEpoch;
   }
 
   @Override
   public boolean isSelected(int firm, ReportKind kind) {
-    return router.findLinks(firm, kind).length > 0;
+    return router.maySelect(firm, kind);
   }
 
   @Override
   public void onReport(ExecutionReport report) {
-    for (int linkIndex : router.findLinks(report.getFirm(), report.getKind())) {
-      Objects.requireNonNull(feedsByLink[linkIndex]).appendReport(report);
+    PackedReport.writeReport(reports, report);
+    if (reports.getLength() >= config.reportFrameBytes()) {
+      routeReports(report.getSequence());
     }
+  }
+
+  /** Sends one frame to each link that selects a buffered report. */
+  private void routeReports(long throughSequence) {
+    byte[] bytes = reports.getArray();
+    reader.wrap(bytes, 0, reports.getLength());
+    while (reader.hasRemaining()) {
+      int offset = reader.getPosition();
+      int firm = PackedReport.skipReport(reader);
+      for (int linkIndex : router.findLinks(firm, PackedReport.isFillAt(bytes, offset))) {
+        Feed feed = Objects.requireNonNull(feedsByLink[linkIndex]);
+        if (!feed.frameOpen) {
+          writtenLinks.addInt(linkIndex);
+          feed.beginFrame(throughSequence);
+        }
+        if (!feed.lastFrameDropped) {
+          feed.frame.writeBytes(bytes, offset, reader.getPosition() - offset);
+        }
+      }
+    }
+    for (int index = 0; index < writtenLinks.size(); index++) {
+      Objects.requireNonNull(feedsByLink[writtenLinks.getInt(index)]).endFrame();
+    }
+    writtenLinks.clear();
+    reports.clear();
   }
 
   /** The feed of one link. Its frames, dropped ones included, cover adjacent sequence ranges. */
@@ -87,9 +113,9 @@ final class ReportFeeds implements ReportSink {
     private final Connection connection;
     private final int linkIndex;
     private final FeedFilter filter;
-    private final ReportWriter sharedWriter;
-    // Whether the content of sharedWriter is this feed's.
-    private boolean hasReports;
+    // Valid while a frame is open and not dropped.
+    private ByteWriter frame = reports;
+    private boolean frameOpen;
     private long afterSequence = state.getHistory().getLastSequence();
     private boolean lastFrameDropped;
 
@@ -98,11 +124,15 @@ final class ReportFeeds implements ReportSink {
       this.connection = connection;
       this.linkIndex = linkIndex;
       filter = router.getFilter(linkIndex);
-      sharedWriter = router.getWriter(linkIndex);
     }
 
+    /** Sends a frame without reports. Must not be called while an entry is being applied. */
     void sendThroughHead() {
-      sendFrame(state.getHistory().getLastSequence());
+      if (!reports.isEmpty()) {
+        throw new IllegalStateException("shard " + shard + " would skip buffered reports");
+      }
+      beginFrame(state.getHistory().getLastSequence());
+      endFrame();
     }
 
     /** Sends a frame if the last one was dropped, because only a later frame shows the gap. */
@@ -112,32 +142,27 @@ final class ReportFeeds implements ReportSink {
       }
     }
 
-    private void appendReport(ExecutionReport report) {
-      if (!hasReports) {
-        if (!sharedWriter.isEmpty()) {
-          throw new IllegalStateException("link " + linkIndex + " has another shard's reports");
-        }
-        hasReports = true;
-        writtenLinks.addInt(linkIndex);
-      }
-      sharedWriter.appendReport(report);
-      if (sharedWriter.getByteCount() >= config.reportFrameBytes()) {
-        sendFrame(report.getSequence());
-      }
-    }
-
-    private void sendFrame(long throughSequence) {
-      ReportWriter writer = hasReports ? sharedWriter : noReports;
-      hasReports = false;
+    private void beginFrame(long throughSequence) {
+      frameOpen = true;
       lastFrameDropped = connection.getQueuedBytes() > config.maxLinkBacklogBytes();
-      if (lastFrameDropped) {
-        writer.clear();
-      } else {
-        long openEpoch = state.getEpochs().getOpenEpoch();
-        writer.sendFeed(
-            connection, shard, filter.getVersion(), afterSequence, throughSequence, openEpoch);
+      if (!lastFrameDropped) {
+        frame =
+            ReportWriter.beginFeed(
+                connection,
+                shard,
+                filter.getVersion(),
+                afterSequence,
+                throughSequence,
+                state.getEpochs().getOpenEpoch());
       }
       afterSequence = throughSequence;
+    }
+
+    private void endFrame() {
+      frameOpen = false;
+      if (!lastFrameDropped) {
+        connection.endFrame();
+      }
     }
   }
 }

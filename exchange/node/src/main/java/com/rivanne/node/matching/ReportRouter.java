@@ -3,7 +3,7 @@ package com.rivanne.node.matching;
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.ReportSelection;
-import com.rivanne.cluster.shard.ReportWriter;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ final class ReportRouter {
   private static final int[] NO_LINKS = {};
 
   private final List<FeedFilter> filters = new ArrayList<>();
-  private final List<ReportWriter> writers = new ArrayList<>();
+  private final ByteWriter reportBuffer = new ByteWriter();
   private final BitSet openLinks = new BitSet();
   private final RouteTable fillRoutes = new RouteTable(ReportKind.FILL);
   private final RouteTable orderEventRoutes = new RouteTable(ReportKind.ACCEPTED);
@@ -36,7 +36,6 @@ final class ReportRouter {
     openLinks.set(linkIndex);
     if (linkIndex == filters.size()) {
       filters.add(new FeedFilter());
-      writers.add(new ReportWriter());
     }
     return linkIndex;
   }
@@ -53,12 +52,9 @@ final class ReportRouter {
     return filters.get(linkIndex);
   }
 
-  /**
-   * Returns the link's buffer, which a shard may use while it applies an entry. One for all shards
-   * stays in the CPU cache.
-   */
-  ReportWriter getWriter(int linkIndex) {
-    return writers.get(linkIndex);
+  /** Returns the buffer that a shard may use while it applies an entry, which stays in the cache. */
+  ByteWriter getReportBuffer() {
+    return reportBuffer;
   }
 
   void applyUpdate(int linkIndex, FeedUpdate update) {
@@ -71,8 +67,16 @@ final class ReportRouter {
   }
 
   /** Returns link indexes in an array that must not be modified. */
-  int[] findLinks(int firm, ReportKind kind) {
-    return (kind == ReportKind.FILL ? fillRoutes : orderEventRoutes).findLinks(firm);
+  int[] findLinks(int firm, boolean isFill) {
+    return (isFill ? fillRoutes : orderEventRoutes).findLinks(firm);
+  }
+
+  /** Returns false only if no link selects the report. */
+  boolean maySelect(int firm, ReportKind kind) {
+    // Most firms subscribe to their fills, so a lookup here would rarely save an encoding.
+    return kind == ReportKind.FILL
+        ? fillRoutes.anyFirmSelected
+        : orderEventRoutes.findLinks(firm).length > 0;
   }
 
   private void onFilterChange() {

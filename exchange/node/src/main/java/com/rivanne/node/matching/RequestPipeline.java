@@ -9,7 +9,6 @@ import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardState;
 import com.rivanne.node.matching.BatchAdmission.Space;
-import com.rivanne.protocol.Reason;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * accumulates batches until an earlier entry is applied, so entries grow with the load. A request
  * is admitted only when its entry can be proposed, so the requests in flight stay bounded.
  */
-final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
+final class RequestPipeline implements BatchAdmission.Listener {
   // Gateways limit their own requests in flight. This also bounds what closed links leave behind.
   private static final int MAX_PENDING_REQUESTS = 64 * RequestBatch.MAX_IN_FLIGHT_REQUESTS;
   // Bounds the time for which a backlog keeps the loop from its other work.
@@ -64,7 +63,8 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
 
-  // The results so far of the oldest run.
+  private final ResultBuffer results = new ResultBuffer();
+  // The sent results of the oldest run.
   private int resultCount;
 
   // Of the oldest proposal.
@@ -184,19 +184,27 @@ final class RequestPipeline implements ResultListener, BatchAdmission.Listener {
     }
   }
 
-  @Override
-  public void onResult(Reason reason, long orderId, int tradingDay) {
-    ResultSender results = runChannels.getFirst().getResults();
-    results.addLoggedResult(reason, orderId, tradingDay, applyProposalTimeNs);
-    if (++resultCount == runLengths.elementInt()) {
-      results.flushSplitBatch();
-      runChannels.removeFirst();
-      runLengths.removeInt();
-      appliedRequestCount += resultCount;
-      pendingRequestCount -= resultCount;
-      answeredRequestCount += resultCount;
-      resultCount = 0;
+  /** Sends the results that the state machine has stored in {@link #getResults}. */
+  void sendResults() {
+    while (results.getCount() > 0) {
+      ResultSender sender = runChannels.getFirst().getResults();
+      int count = Math.min(results.getCount(), runLengths.elementInt() - resultCount);
+      sender.addLoggedResults(results, count, applyProposalTimeNs);
+      resultCount += count;
+      if (resultCount == runLengths.elementInt()) {
+        sender.flushSplitBatch();
+        runChannels.removeFirst();
+        runLengths.removeInt();
+        appliedRequestCount += resultCount;
+        pendingRequestCount -= resultCount;
+        answeredRequestCount += resultCount;
+        resultCount = 0;
+      }
     }
+  }
+
+  ResultListener getResults() {
+    return results;
   }
 
   void onProposalApplied() {

@@ -21,6 +21,9 @@ final class ResultSender {
   private final PositionQueue positions = new PositionQueue();
   // The results of requests that did not enter the log, but follow one that is still in it.
   private final ArrayDeque<UnloggedResult> unloggedResults = new ArrayDeque<>();
+  // Their number, which saves each batch two cache misses.
+  private int unloggedCount;
+  private final ResultBuffer singleResult = new ResultBuffer();
   private long loggedCount;
   private long answeredLoggedCount;
   // The requests in the log that have been answered before their results.
@@ -57,6 +60,7 @@ final class ResultSender {
   void addUnloggedResult(PositionQueue source, Reason reason, long orderId, int tradingDay) {
     source.movePositions(1, positions);
     unloggedResults.add(new UnloggedResult(loggedCount, reason, orderId, tradingDay));
+    unloggedCount++;
     releaseUnloggedResults();
   }
 
@@ -72,22 +76,21 @@ final class ResultSender {
   }
 
   /**
-   * Takes the result of the oldest request in the log, which was proposed at {@code
-   * proposalTimeNs}. {@link #flushSplitBatch} must follow the last of a series.
+   * Takes the results of the oldest {@code count} requests in the log, which were proposed at
+   * {@code proposalTimeNs}. {@link #flushSplitBatch} must follow the last of a series.
    */
-  void addLoggedResult(Reason reason, long orderId, int tradingDay, long proposalTimeNs) {
-    if (abandonedCount > 0) {
-      abandonedCount--;
-    } else {
-      answerLoggedRequest(reason, orderId, tradingDay, proposalTimeNs);
-    }
+  void addLoggedResults(ResultBuffer source, int count, long proposalTimeNs) {
+    int skippedCount = Math.min(count, abandonedCount);
+    abandonedCount -= skippedCount;
+    source.removeResults(skippedCount);
+    answerLoggedRequests(source, count - skippedCount, proposalTimeNs);
   }
 
   /** Answers the requests in the log as unknown, so that later ones need not wait for them. */
   void abandonLoggedRequests(long nowNs) {
     while (answeredLoggedCount < loggedCount) {
       abandonedCount++;
-      answerLoggedRequest(Reason.TIMEOUT, OrderIds.NONE, 0, nowNs);
+      answerLoggedRequests(storeResult(Reason.TIMEOUT, OrderIds.NONE, 0), 1, nowNs);
     }
     flushSplitBatch();
   }
@@ -99,44 +102,69 @@ final class ResultSender {
     }
   }
 
-  private void answerLoggedRequest(
-      Reason reason, long orderId, int tradingDay, long proposalTimeNs) {
-    answeredLoggedCount++;
-    addResult(reason, orderId, tradingDay, proposalTimeNs);
-    if (!unloggedResults.isEmpty()) {
+  private void answerLoggedRequests(ResultBuffer source, int count, long proposalTimeNs) {
+    for (int remainingCount = count; remainingCount > 0; ) {
+      // An unlogged request is a run of its own, so no run passes it.
+      int runLength = addRun(source, remainingCount, proposalTimeNs);
+      remainingCount -= runLength;
+      answeredLoggedCount += runLength;
       releaseUnloggedResults();
     }
   }
 
   private void releaseUnloggedResults() {
-    while (!unloggedResults.isEmpty()
+    while (unloggedCount > 0
         && unloggedResults.getFirst().precedingLoggedCount() <= answeredLoggedCount) {
       UnloggedResult next = unloggedResults.removeFirst();
-      addResult(next.reason(), next.orderId(), next.tradingDay(), leader.getPipeline().getTimeNs());
+      unloggedCount--;
+      ResultBuffer source = storeResult(next.reason(), next.orderId(), next.tradingDay());
+      addRun(source, 1, leader.getPipeline().getTimeNs());
     }
   }
 
-  private void addResult(Reason reason, long orderId, int tradingDay, long proposalTimeNs) {
-    long position = positions.removePosition();
+  private ResultBuffer storeResult(Reason reason, long orderId, int tradingDay) {
+    singleResult.onResult(reason, orderId, tradingDay);
+    return singleResult;
+  }
+
+  /** Answers up to {@code maxCount} consecutive requests of one batch, and returns their number. */
+  private int addRun(ResultBuffer source, int maxCount, long proposalTimeNs) {
+    long position = positions.peekPosition();
+    int count = positions.removeRun(maxCount);
     if (resultCount > 0 && position != firstPosition + resultCount) {
       sendFrame();
     }
-    if (resultCount++ == 0) {
+    if (resultCount == 0) {
       firstPosition = position;
       arrivalTimeNs = positions.getArrivalTimeNs();
     }
     lastProposalTimeNs = proposalTimeNs;
-    BatchReply.writeResult(results, reason, orderId, tradingDay);
-    if (PositionQueue.isLastOfBatch(position)) {
-      sendFrame();
+    boolean endsBatch = PositionQueue.isLastOfBatch(position + count - 1);
+    source.moveResults(count, endsBatch ? beginOpenFrame() : results);
+    resultCount += count;
+    if (endsBatch) {
+      endOpenFrame();
     }
+    return count;
   }
 
   private void sendFrame() {
-    beginFrame(firstPosition).writeBytes(results);
+    beginOpenFrame();
+    endOpenFrame();
+  }
+
+  private ByteWriter beginOpenFrame() {
+    ByteWriter frame = beginFrame(firstPosition);
+    if (resultCount > 0) {
+      frame.writeBytes(results);
+      results.clear();
+    }
+    return frame;
+  }
+
+  private void endOpenFrame() {
     connection.endFrame();
     activity.recordHop(Hop.PROPOSAL_WAIT, lastProposalTimeNs - arrivalTimeNs, resultCount);
-    results.clear();
     resultCount = 0;
   }
 
