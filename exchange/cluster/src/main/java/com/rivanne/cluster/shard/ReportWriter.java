@@ -73,7 +73,8 @@ public final class ReportWriter {
     connection.endFrame();
   }
 
-  private static void writeRange(ByteWriter frame, int shard, long afterSequence, long throughSequence) {
+  private static void writeRange(
+      ByteWriter frame, int shard, long afterSequence, long throughSequence) {
     frame.writeVarInt(shard);
     frame.writeVarLong(afterSequence);
     frame.writeVarLong(throughSequence - afterSequence);

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LoadBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadBalancer.class);
-  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
-  private static final int SAMPLES_PER_ROUND = 5;
+  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int SAMPLES_PER_ROUND = 10;
   // A node that is catching up appends faster than requests arrive, and would be a slow leader.
   private static final long MIN_READY_NS = TimeUnit.SECONDS.toNanos(1);
   // Long enough for a change to show in the reports of both nodes.

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * keeps noise from moving shards back and forth.
  */
 final class LoopPlanner {
-  // Fractions of the heaviest loop's weight.
+  // Fractions of the heaviest shared loop's weight.
   private static final double MIN_PLAN_GAIN = 0.07;
   private static final double MIN_MOVE_GAP = 0.03;
   // A shard this many times heavier than the mean loop gets a loop to itself, whatever the gain.
@@ -38,14 +38,15 @@ final class LoopPlanner {
   /** Returns the shards of {@code node}, each with the loop on which it should run. */
   static List<ShardLoad> assignLoops(NodeLoad node) {
     LoopPlanner planner = new LoopPlanner(node);
-    long initialMaxWeight = planner.getMaxWeight();
+    long initialMaxWeight = planner.getMaxSharedWeight();
     boolean hotShardSharedLoop = planner.shards.stream().anyMatch(planner::isHotAndSharingLoop);
     // Each move lowers the sum of the squared loop weights, so the search ends.
     boolean moved;
     do {
       moved = planner.moveOneShard();
     } while (moved);
-    return hotShardSharedLoop || planner.getMaxWeight() < (1 - MIN_PLAN_GAIN) * initialMaxWeight
+    return hotShardSharedLoop
+            || planner.getMaxSharedWeight() < (1 - MIN_PLAN_GAIN) * initialMaxWeight
         ? planner.shards
         : node.shards();
   }
@@ -95,7 +96,12 @@ final class LoopPlanner {
     return loopWeights[shard.loopIndex()];
   }
 
-  private long getMaxWeight() {
-    return Arrays.stream(loopWeights).max().orElseThrow();
+  /** Leaves out the loops with a single shard, which no move can make lighter. */
+  private long getMaxSharedWeight() {
+    return shards.stream()
+        .filter(shard -> getWeight(shard) < getLoopWeight(shard))
+        .mapToLong(this::getLoopWeight)
+        .max()
+        .orElse(0);
   }
 }

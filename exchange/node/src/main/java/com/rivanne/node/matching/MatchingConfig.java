@@ -28,7 +28,14 @@ public record MatchingConfig(
     int minOffloadedRequestsPerSecond) {
   public static final MatchingConfig DEFAULT =
       new MatchingConfig(
-          ShardLimits.DEFAULT, HistoryConfig.DEFAULT, 2, 32 << 10, 1 << 20, 16 << 20, 64 << 10, 600_000);
+          ShardLimits.DEFAULT,
+          HistoryConfig.DEFAULT,
+          2,
+          32 << 10,
+          1 << 20,
+          16 << 20,
+          64 << 10,
+          600_000);
 
   /** Sizes at which a short test splits entries, pages and feed frames. */
   public static final MatchingConfig SMALL =
@@ -36,5 +43,12 @@ public record MatchingConfig(
 
   public static final MatchingConfig WARM_UP =
       new MatchingConfig(
-          ShardLimits.DEFAULT, HistoryConfig.WARM_UP, 2, 4 << 10, 256 << 10, 1 << 20, 32 << 10, 50_000);
+          ShardLimits.DEFAULT,
+          HistoryConfig.WARM_UP,
+          2,
+          4 << 10,
+          256 << 10,
+          1 << 20,
+          32 << 10,
+          50_000);
 }

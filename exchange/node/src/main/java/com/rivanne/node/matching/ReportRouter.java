@@ -52,7 +52,9 @@ final class ReportRouter {
     return filters.get(linkIndex);
   }
 
-  /** Returns the buffer that a shard may use while it applies an entry, which stays in the cache. */
+  /**
+   * Returns the buffer that a shard may use while it applies an entry, which stays in the cache.
+   */
   ByteWriter getReportBuffer() {
     return reportBuffer;
   }

@@ -163,7 +163,8 @@ final class ShardLeader {
     if (awaited) {
       pipeline.onApplyAttempt();
     }
-    boolean applied = state.applyEntry(payload, awaited ? pipeline.getResults() : ResultListener.DISCARD);
+    boolean applied =
+        state.applyEntry(payload, awaited ? pipeline.getResults() : ResultListener.DISCARD);
     pipeline.sendResults();
     if (awaited && applied) {
       pipeline.onProposalApplied();

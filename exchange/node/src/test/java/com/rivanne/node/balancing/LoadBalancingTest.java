@@ -60,6 +60,17 @@ class LoadBalancingTest {
   }
 
   @Test
+  void shouldEqualizeTheOtherLoopsBesideAHotShard() {
+    rates[63] = Arrays.stream(rates).sum();
+    Arrays.setAll(loopIndexes, shard -> shard == 63 ? 0 : 1);
+
+    runWindows(50);
+
+    assertThat(IntStream.range(1, LOOP_COUNT).mapToDouble(loop -> getShare(loopIndexes, loop)))
+        .allMatch(share -> share < 0.15);
+  }
+
+  @Test
   void shouldActWithinThreeShortWindowsOnlyOnASteepSurge() {
     windowNs = 40_000_000;
     runWindows(250);

@@ -42,7 +42,8 @@ class ReportRouterTest {
             expectedFilters.keySet().stream()
                 .filter(index -> expectedFilters.get(index).isSelected(firm, kind))
                 .toList();
-        assertThat(router.findLinks(firm, kind == ReportKind.FILL)).containsExactly(expected.toArray(Integer[]::new));
+        assertThat(router.findLinks(firm, kind == ReportKind.FILL))
+            .containsExactly(expected.toArray(Integer[]::new));
         assertThat(expected.isEmpty() || router.maySelect(firm, kind)).isTrue();
       }
     }
