@@ -10,6 +10,7 @@
 - [One scheduler, flow control, and snapshots instead of replay](flow-control.md)
 - [The nodes' garbage collector](garbage-collector.md)
 - [Balancing event loops and leaders](load-balancing.md)
+- [One shard at a million requests a second](hot-shard.md)
 - [What a cluster serves under overload](overload-capacity.md)
 - [Recovery on a saturated machine](overload-recovery.md)
 - [The rate of socket writes](packet-limits.md)
