@@ -7,7 +7,10 @@ import com.rivanne.history.column.TableWriter;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
 
 /** Writes and reads the resting orders of a snapshot: their count, and a row for each. */
 final class RestingOrderCodec {
@@ -15,7 +18,8 @@ final class RestingOrderCodec {
   private static final int INSTRUMENT_ID = 0;
   private static final int PRICE = 1;
   private static final int ORDER_ID = 2;
-  private static final int SIDE = 3;
+  // The code of the side, below that of the time in force.
+  private static final int SIDE_AND_TIME_IN_FORCE = 3;
   private static final int FIRM = 4;
   private static final int QUANTITY = 5;
   private static final int FILLED_QUANTITY = 6;
@@ -37,7 +41,7 @@ final class RestingOrderCodec {
           addChange(table, INSTRUMENT_ID, source.getInstrumentId(order), previous);
           addChange(table, PRICE, source.getPrice(order), previous);
           addChange(table, ORDER_ID, source.getOrderId(order), previous);
-          table.addValue(SIDE, source.getSide(order).getCode());
+          table.addValue(SIDE_AND_TIME_IN_FORCE, source.getSide(order).getCode() | (source.getTimeInForce(order).getCode() << 1));
           table.addValue(FIRM, source.getFirm(order));
           table.addValue(QUANTITY, source.getQuantity(order));
           table.addValue(FILLED_QUANTITY, source.getFilledQuantity(order));
@@ -55,10 +59,13 @@ final class RestingOrderCodec {
     long orderId = 0;
     for (int index = 0; index < orderCount; index++) {
       table.startRow();
+      int sideAndTimeInForce = (int) table.readValue(SIDE_AND_TIME_IN_FORCE);
       terms
           .setInstrumentId(terms.getInstrumentId() + (int) table.readSignedValue(INSTRUMENT_ID))
           .setPrice(terms.getPrice() + table.readSignedValue(PRICE))
-          .setSide(Side.fromCode((int) table.readValue(SIDE)))
+          .setOrderType(terms.getPrice() == Prices.NONE ? OrderType.MARKET : OrderType.LIMIT)
+          .setSide(Side.fromCode(sideAndTimeInForce & 1))
+          .setTimeInForce(TimeInForce.fromCode(sideAndTimeInForce >> 1))
           .setFirm((int) table.readValue(FIRM))
           .setQuantity(table.readValue(QUANTITY));
       table.readId(terms.getClientOrderId());
@@ -96,7 +103,7 @@ final class RestingOrderCodec {
   private static void addOrder(
       Markets markets, long orderId, OrderRequest terms, long remainingQuantity, long sessionId) {
     int order =
-        markets.getBook(terms.getInstrumentId()).addOrder(orderId, terms, remainingQuantity);
+        markets.getBook(terms.getInstrumentId()).addAuctionOrder(orderId, terms, remainingQuantity);
     if (sessionId != OrderStore.NO_SESSION) {
       markets.getOrders().setSessionId(order, sessionId);
     }

@@ -2,15 +2,16 @@ package com.rivanne.matching.book;
 
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TradingState;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the public events of one book, in order. It must not call the book. */
 public interface BookObserver {
   /** Change number {@code sequence} has left {@code quantity}, possibly 0, at {@code price}. */
   void onLevelChange(long sequence, Side side, long price, long quantity);
 
-  /** Precedes the change of the level that the trade took from. */
-  void onTrade(long fillSequence, Side aggressorSide, long price, long quantity);
+  /** Precedes the change of the level that the trade took from. An auction has no aggressor. */
+  void onTrade(long fillSequence, @Nullable Side aggressorSide, long price, long quantity);
 
-  /** A halt or the price band has changed after level change number {@code sequence}. */
+  /** The phase or the price band has changed after level change number {@code sequence}. */
   void onStateChange(long sequence, TradingState state);
 }

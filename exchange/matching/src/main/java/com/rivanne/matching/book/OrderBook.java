@@ -4,6 +4,7 @@ import static com.rivanne.matching.book.OrderStore.NONE;
 
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Orders are handles into an {@link OrderStore}, which many books can share. The caller
  * validates prices and quantities. No operation allocates, except to grow a table. Sides are
  * unpredictable, so they enter only arithmetic, by their codes.
+ *
+ * <p>While it collects orders for an auction, the book may be crossed and hold market orders, and
+ * its levels are not public.
  */
 public final class OrderBook extends PriceLevels {
   // An order that has emptied this many levels is taken to be a sweep.
   private static final int FIRST_PRELOADED_LEVEL = 2;
+
+  // The absolute rank of a market order, which is in no level.
+  static final long MARKET_RANK = 1L << 61;
 
   private final OrderStore orders;
 
@@ -27,6 +34,11 @@ public final class OrderBook extends PriceLevels {
   private long lastPrice = Prices.NONE;
   // Null unless this replica leads and the instrument has a subscriber.
   private @Nullable BookObserver observer;
+  private boolean collecting;
+  // Not replicated.
+  private long hiddenChangeCount;
+  // Indexed by the code of the side.
+  private final MarketOrderQueue[] marketOrders = {new MarketOrderQueue(), new MarketOrderQueue()};
 
   /** The price of every resting order must be a multiple of {@code tickSize}. */
   public OrderBook(OrderStore orders, long tickSize) {
@@ -70,6 +82,47 @@ public final class OrderBook extends PriceLevels {
 
   public void setObserver(@Nullable BookObserver value) {
     observer = value;
+  }
+
+  public boolean isCollecting() {
+    return collecting;
+  }
+
+  /** Sets the mode of a restored book, and publishes nothing. */
+  public void restoreCollecting(boolean value) {
+    collecting = value;
+  }
+
+  /** Publishes the removal of every level, and no further change until the collection ends. */
+  public void startCollecting() {
+    publishAllLevels(false);
+    collecting = true;
+  }
+
+  /** Publishes every level again. The book must have no market order, and must not be crossed. */
+  public void stopCollecting() {
+    if (getMarketQuantity(Side.BUY) + getMarketQuantity(Side.SELL) > 0
+        || getBestRank(0) + getBestRank(1) >= 0) {
+      throw new IllegalStateException("the book is crossed or has a market order");
+    }
+    collecting = false;
+    publishAllLevels(true);
+  }
+
+  /** Returns a number that rises with each change during a collection. It is not replicated. */
+  public long getHiddenChangeCount() {
+    return hiddenChangeCount;
+  }
+
+  /** Returns the remaining quantity of the market orders of {@code side}. */
+  public long getMarketQuantity(Side side) {
+    return marketOrders[side.getCode()].getQuantity();
+  }
+
+  /** Returns the best limit price of {@code side}, or {@link Prices#NONE}. */
+  public long getBestPrice(Side side) {
+    long rank = getBestRank(side.getCode());
+    return rank == LevelTree.NO_RANK ? Prices.NONE : Math.abs(rank);
   }
 
   /**
@@ -132,17 +185,64 @@ public final class OrderBook extends PriceLevels {
 
   /** Returns the order of {@code side} with the highest priority, or {@link OrderStore#NONE}. */
   public int findBestOrder(Side side) {
-    return getHead(getQueue(getBestLevel(side.getCode())));
+    int marketOrder = marketOrders[side.getCode()].getHead();
+    return marketOrder != NONE ? marketOrder : findBestLimitOrder(side.getCode());
   }
+
+  /**
+   * Trades the first orders of both sides with each other at {@code price}, for the smaller of their
+   * remainders, and deletes those that it exhausts. Both sides must have an order.
+   *
+   * @return the quantity that was filled
+   */
+  public long matchBestOrders(long price, AuctionFillListener listener) {
+    int buyOrder = findBestOrder(Side.BUY);
+    int sellOrder = findBestOrder(Side.SELL);
+    long quantity =
+        Math.min(orders.getRemainingQuantity(buyOrder), orders.getRemainingQuantity(sellOrder));
+    fillRestingOrder(buyOrder, quantity);
+    fillRestingOrder(sellOrder, quantity);
+    fillCount++;
+    lastPrice = price;
+    if (observer != null) {
+      observer.onTrade(fillCount, null, price, quantity);
+    }
+    listener.onAuctionFill(buyOrder, sellOrder, fillCount, price, quantity);
+    removeIfFilled(buyOrder);
+    removeIfFilled(sellOrder);
+    return quantity;
+  }
+
 
   /** Returns the order that follows {@code order} in priority, or {@link OrderStore#NONE}. */
   public int findNextOrder(int order) {
     int next = orders.getNext(order);
     long rank = orders.getRank(order);
-    return next != NONE ? next : getHead(findQueueBelow(getSideCode(rank), rank));
+    if (next != NONE) {
+      return next;
+    }
+    return isMarketRank(rank)
+        ? findBestLimitOrder(getSideCode(rank))
+        : getHead(findQueueBelow(getSideCode(rank), rank));
   }
 
-  /** Queues an order, which must not cross the book, last at its price. Returns its handle. */
+  /**
+   * Queues an order of any type and time in force in a book that is collecting or being restored.
+   * Returns its handle.
+   */
+  public int addAuctionOrder(long orderId, OrderRequest terms, long remainingQuantity) {
+    int order =
+        terms.getOrderType() == OrderType.MARKET
+            ? addMarketOrder(orderId, terms, remainingQuantity)
+            : addOrder(orderId, terms, remainingQuantity);
+    orders.setTimeInForce(order, terms.getTimeInForce());
+    return order;
+  }
+
+  /**
+   * Queues a limit order for the day last at its price, and returns its handle. It must not cross
+   * the book, unless that is collecting.
+   */
   public int addOrder(long orderId, OrderRequest terms, long remainingQuantity) {
     int side = terms.getSideCode();
     long rank = toRank(side, terms.getPrice());
@@ -156,7 +256,7 @@ public final class OrderBook extends PriceLevels {
     return order;
   }
 
-  /** Lowers an order's quantity by less than its remaining quantity. It keeps its priority. */
+  /** Lowers a limit order's quantity by less than its remaining quantity. It keeps its priority. */
   public void reduceOrder(int order, long reduction) {
     long rank = orders.getRank(order);
     publishLevel(subtractQuantity(getSideCode(rank), rank, reduction), rank);
@@ -169,19 +269,28 @@ public final class OrderBook extends PriceLevels {
     int previous = orders.getPrevious(order);
     int next = orders.getNext(order);
     int side = getSideCode(rank);
-    int level = subtractQuantity(side, rank, orders.getRemainingQuantity(order));
-    publishLevel(level, rank);
     orders.setNext(previous, next);
     orders.setPrevious(next, previous);
-    long queue = getQueue(level);
-    int head = selectIfNone(previous, next, getHead(queue));
-    shortenQueue(side, level, toQueue(head, selectIfNone(next, previous, getTail(queue))));
+    if (isMarketRank(rank)) {
+      marketOrders[side].removeOrder(previous, next, orders.getRemainingQuantity(order));
+      hiddenChangeCount++;
+    } else {
+      int level = subtractQuantity(side, rank, orders.getRemainingQuantity(order));
+      publishLevel(level, rank);
+      long queue = getQueue(level);
+      int head = selectIfNone(previous, next, getHead(queue));
+      shortenQueue(side, level, toQueue(head, selectIfNone(next, previous, getTail(queue))));
+    }
     orders.deleteOrder(order);
   }
 
   /** Replaces each end of the queue at the existing {@code rank} by its entry in the array. */
   void remapQueue(long rank, int[] newHandles) {
     int side = getSideCode(rank);
+    if (isMarketRank(rank)) {
+      marketOrders[side].remapHandles(newHandles);
+      return;
+    }
     int level = subtractQuantity(side, rank, 0);
     long queue = getQueue(level);
     setQueue(side, level, toQueue(newHandles[getHead(queue)], newHandles[getTail(queue)]));
@@ -251,7 +360,61 @@ public final class OrderBook extends PriceLevels {
     return quantity;
   }
 
+  private int findBestLimitOrder(int side) {
+    return getHead(getQueue(getBestLevel(side)));
+  }
+
+  private int addMarketOrder(long orderId, OrderRequest terms, long remainingQuantity) {
+    MarketOrderQueue queue = marketOrders[terms.getSideCode()];
+    long rank = toRank(terms.getSideCode(), MARKET_RANK);
+    int order = orders.createOrder(orderId, terms, rank, remainingQuantity, queue.getTail());
+    orders.setNext(queue.getTail(), order);
+    queue.appendOrder(order, remainingQuantity);
+    hiddenChangeCount++;
+    return order;
+  }
+
+  /** An exhausted order stays in its queue until {@link #removeIfFilled}. */
+  private void fillRestingOrder(int order, long quantity) {
+    long rank = orders.getRank(order);
+    if (isMarketRank(rank)) {
+      marketOrders[getSideCode(rank)].subtractQuantity(quantity);
+    } else {
+      subtractQuantity(getSideCode(rank), rank, quantity);
+    }
+    orders.setRemainingQuantity(order, orders.getRemainingQuantity(order) - quantity);
+  }
+
+  private void removeIfFilled(int order) {
+    if (orders.getRemainingQuantity(order) == 0) {
+      cancelOrder(order);
+    }
+  }
+
+  private void publishAllLevels(boolean visible) {
+    for (Side side : Side.values()) {
+      visitLevels(
+          side,
+          Prices.NONE,
+          (price, quantity) -> {
+            levelChangeCount++;
+            if (observer != null) {
+              observer.onLevelChange(levelChangeCount, side, price, visible ? quantity : 0);
+            }
+            return true;
+          });
+    }
+  }
+
+  private static boolean isMarketRank(long rank) {
+    return Math.abs(rank) == MARKET_RANK;
+  }
+
   private void publishLevel(int level, long rank) {
+    if (collecting) {
+      hiddenChangeCount++;
+      return;
+    }
     levelChangeCount++;
     if (observer != null) {
       Side side = Side.fromCode(getSideCode(rank));

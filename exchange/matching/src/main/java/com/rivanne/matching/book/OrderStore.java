@@ -7,6 +7,7 @@ import com.rivanne.matching.table.HashIndex;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.protocol.Trade;
@@ -44,8 +45,10 @@ public final class OrderStore {
   private static final int CLIENT_ORDER_ID = 5;
   // The price, negated for a sell order.
   private static final int RANK = 6;
+  // The total quantity, below the code of the time in force.
   private static final int QUANTITY = 7;
   private static final int WORD_COUNT = 8;
+  private static final int TIME_IN_FORCE_SHIFT = 56;
 
   // Beyond this, each new order adds some records to the counts by firm.
   private static final int MAX_UNCOUNTED_ORDERS = 1 << 18;
@@ -130,7 +133,8 @@ public final class OrderStore {
   /** Returns whether {@code request} could add a resting order to those of a dominant firm. */
   public boolean extendsDominantFirm(OrderRequest request) {
     return request.getAction() == Action.NEW
-        && request.getTimeInForce() == TimeInForce.DAY
+        && request.getTimeInForce() != TimeInForce.IOC
+        && !request.isFillOrKill()
         && request.getFirm() > 0
         && getOrderCount(request.getFirm())
             > Math.max(DOMINANT_ORDER_COUNT, orderCount / DOMINANT_SHARE_DIVISOR);
@@ -292,13 +296,23 @@ public final class OrderStore {
     return Side.fromCode(OrderBook.getSideCode(getRank(order)));
   }
 
+  /** Returns the limit price, or {@code Prices.NONE} for a market order. */
   public long getPrice(int order) {
-    return Math.abs(getRank(order));
+    return Math.abs(getRank(order)) & ~OrderBook.MARKET_RANK;
+  }
+
+  public TimeInForce getTimeInForce(int order) {
+    return TimeInForce.fromCode((int) (getWord(order, QUANTITY) >>> TIME_IN_FORCE_SHIFT));
+  }
+
+  /** Returns whether the order is not a limit order for the day, and so ends with its auction. */
+  public boolean isAuctionOnly(int order) {
+    return getPrice(order) == Prices.NONE || getTimeInForce(order) != TimeInForce.DAY;
   }
 
   /** Returns the total quantity, fills included. */
   public long getQuantity(int order) {
-    return getWord(order, QUANTITY);
+    return getWord(order, QUANTITY) & ((1L << TIME_IN_FORCE_SHIFT) - 1);
   }
 
   public long getRemainingQuantity(int order) {
@@ -399,8 +413,12 @@ public final class OrderStore {
   }
 
   void reduceQuantity(int order, long reduction) {
-    setWord(order, QUANTITY, getQuantity(order) - reduction);
+    setWord(order, QUANTITY, getWord(order, QUANTITY) - reduction);
     setRemainingQuantity(order, getRemainingQuantity(order) - reduction);
+  }
+
+  void setTimeInForce(int order, TimeInForce value) {
+    setWord(order, QUANTITY, getQuantity(order) | ((long) value.getCode() << TIME_IN_FORCE_SHIFT));
   }
 
   long getRank(int order) {

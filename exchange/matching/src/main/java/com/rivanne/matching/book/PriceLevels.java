@@ -72,6 +72,10 @@ abstract class PriceLevels {
     return isEmpty;
   }
 
+  public final long getTickSize() {
+    return tickSize;
+  }
+
   /** Returns whether a non-negative {@code price} is a multiple of the tick size. */
   public final boolean isOnTick(long price) {
     long tickCount = toTicks(price);
