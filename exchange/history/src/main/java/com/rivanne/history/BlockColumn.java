@@ -2,7 +2,7 @@ package com.rivanne.history;
 
 /** The columns of a packed block, in stored order. docs/history.md describes the format. */
 enum BlockColumn {
-  /** One for each event but a fill. */
+  /** One for each event but the fill of an entering order. */
   KIND,
   /** For each change of the clock, the kinds since the previous change. */
   CLOCK_GAP,

@@ -116,6 +116,9 @@ final class BlockPacker {
   }
 
   private int addOtherEvent(int row, long kind) {
+    if (kind == EventKinds.AUCTION_FILL_KIND) {
+      return addAuctionFill(row);
+    }
     int category = EventKinds.getCategory(kind);
     if (category == EventKinds.EXPIRED
         || category == EventKinds.PADDING
@@ -138,7 +141,32 @@ final class BlockPacker {
     return row + EventRows.FULL_ROW_WORDS;
   }
 
+  /** States both orders, since they are rarely in the block, and leaves the known orders alone. */
+  private int addAuctionFill(int buyerRow) {
+    int sellerRow = buyerRow + EventRows.FULL_ROW_WORDS;
+    addInstrument(buyerRow);
+    long price = rows.getWord(sellerRow, EventRows.PRICE);
+    addPrice(earlierOrderPriceColumn, price, 0);
+    slots.setLastPrice(price);
+    quantityColumn.addValue(rows.getWord(sellerRow, EventRows.QUANTITY));
+    long fillSequence = rows.getWord(sellerRow, EventRows.FILL_SEQUENCE);
+    fillSequenceSkipColumn.addValue(fillSequence - slots.getLastFillSequence() - 1);
+    slots.setLastFillSequence(fillSequence);
+    for (int row = buyerRow; row <= sellerRow; row += EventRows.FULL_ROW_WORDS) {
+      earlierOrderAgeColumn.addValue(sequence - rows.getWord(row, EventRows.ORDER_SEQUENCE));
+      earlierOrderIds.addId(rows.getFirm(row), rows.getWord(row, EventRows.ID), ids);
+      earlierOrderRemainderColumn.addValue(rows.getWord(row, EventRows.PASSIVE_REMAINDER));
+    }
+    sequence += EventType.AUCTION_FILL.getSequenceCount();
+    return buyerRow + EventRows.AUCTION_FILL_WORDS;
+  }
+
   private void addKey(int row) {
+    addInstrument(row);
+    usedIds.addId(rows.getFirm(row), rows.getWord(row, EventRows.ID), ids);
+  }
+
+  private void addInstrument(int row) {
     int instrumentId = rows.getInstrumentId(row);
     int slotIndex = slotIndexByInstrument.get(instrumentId);
     if (slotIndex == NO_SLOT) {
@@ -149,7 +177,6 @@ final class BlockPacker {
     }
     slots.selectSlot(slotIndex);
     instrumentSlotColumn.addValue(slotIndex);
-    usedIds.addId(rows.getFirm(row), rows.getWord(row, EventRows.ID), ids);
   }
 
   private void addRejection(int row, Action action) {
@@ -207,7 +234,7 @@ final class BlockPacker {
     long remainder = Math.max(0, quantity - filledQuantity);
     int nextRow = firstFillRow;
     while (nextRow < rows.getLength()
-        && EventKinds.getCategory(rows.getWord(nextRow, EventRows.KIND)) == EventKinds.FILL) {
+        && rows.getWord(nextRow, EventRows.KIND) == EventKinds.FILL_KIND) {
       remainder -= addFill(nextRow, sideCode ^ 1, remainder);
       nextRow += EventRows.FULL_ROW_WORDS;
     }

@@ -78,6 +78,10 @@ final class BlockUnpacker implements EventDecoder.Body {
         readReplaceOrContinuation(kind);
         yield EventType.CONTINUATION;
       }
+      case EventKinds.FILL -> {
+        readAuctionFill();
+        yield EventType.AUCTION_FILL;
+      }
       case EventKinds.EXPIRED -> {
         event.setCancelCause(EventKinds.getCancelCause(kind));
         yield EventType.EXPIRED;
@@ -190,6 +194,25 @@ final class BlockUnpacker implements EventDecoder.Body {
     slots.setLastFill(event.fillSequence, event.fillPrice, passiveSideCode, order);
     pendingFillCount--;
     addOrderAfterFills();
+  }
+
+  private void readAuctionFill() {
+    event.fillPrice = columns.readAuctionPrice();
+    long quantity = columns.readValue(BlockColumn.QUANTITY);
+    event.fillSequence =
+        slots.getLastFillSequence() + 1 + columns.readValue(BlockColumn.FILL_SEQUENCE_SKIP);
+    slots.setLastFillSequence(event.fillSequence);
+    ids.loadId(earlierOrderIds.readId(), event.request.getClientOrderId());
+    event.setAuctionBuyer(
+        slots.getInstrumentId(),
+        earlierOrderIds.getFirm(),
+        readEarlierSequence(),
+        columns.readValue(BlockColumn.EARLIER_ORDER_REMAINDER) + quantity);
+    event.addFill(quantity);
+    ids.loadId(earlierOrderIds.readId(), event.passiveClientOrderId);
+    event.passiveFirm = earlierOrderIds.getFirm();
+    event.passiveOrderSequence = readEarlierSequence();
+    event.passiveRemainingQuantity = columns.readValue(BlockColumn.EARLIER_ORDER_REMAINDER);
   }
 
   private void addOrderAfterFills() {

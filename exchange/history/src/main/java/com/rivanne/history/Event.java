@@ -47,7 +47,7 @@ final class Event {
   // The number of the shard's fills up to and including this event.
   long fillCount;
 
-  // Valid for FILL only.
+  // Valid for FILL and AUCTION_FILL only.
   long fillSequence;
   long fillPrice;
   long fillQuantity;
@@ -142,6 +142,12 @@ final class Event {
     orderPrice = price;
     filledQuantity = filled;
     remainingQuantity = remaining;
+  }
+
+  /** Sets the buyer of an auction fill, before the fill's quantity is added. */
+  void setAuctionBuyer(int instrumentId, int firm, long acceptanceSequence, long remaining) {
+    request.setInstrumentId(instrumentId).setFirm(firm);
+    setOrder(acceptanceSequence, Side.BUY, 0, 0, remaining);
   }
 
   void addFill(long quantity) {

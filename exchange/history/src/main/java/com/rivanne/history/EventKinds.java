@@ -22,7 +22,7 @@ final class EventKinds {
   static final int CONTINUATION = 3;
   static final int PADDING = 4;
   static final int GAP = 5;
-  // These two occur only in EventRows.
+  // These two occur only in EventRows, except for AUCTION_FILL_KIND.
   static final int FILL = 6;
   static final int CLOCK = 7;
 
@@ -43,6 +43,9 @@ final class EventKinds {
   private static final int OPTIONS_SHIFT = 20;
   private static final int LATE_DAY_SHIFT = 28;
   private static final int BYTE_MASK = 0xFF;
+
+  static final long FILL_KIND = createKind(FILL);
+  static final long AUCTION_FILL_KIND = FILL_KIND | 1;
 
   private EventKinds() {}
 

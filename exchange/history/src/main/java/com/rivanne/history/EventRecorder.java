@@ -229,7 +229,7 @@ public final class EventRecorder {
     event.setCancelCause(cause);
     event.setOrder(
         OrderIds.getReportSequence(orderId), side, price, filledQuantity, remainingQuantity);
-    indexOrder();
+    indexOrder(event.orderSequence);
     publishEvent();
   }
 
@@ -249,7 +249,7 @@ public final class EventRecorder {
     addEndedId(request.getOriginalClientOrderId());
     event.setEnteringOrder(OrderIds.getReportSequence(orderId), side, filledQuantity);
     orderInProgress = true;
-    indexOrder();
+    indexOrder(event.orderSequence);
     publishEvent();
   }
 
@@ -263,7 +263,50 @@ public final class EventRecorder {
           "fill quantity " + quantity + " is outside 1.." + event.remainingQuantity);
     }
     startEvent(EventType.FILL);
-    event.addFill(quantity);
+    addFill(trade, passive);
+    log.getEncoder().writeFill(event);
+    finishEvent(event.sequence + 1);
+  }
+
+  /** Records a trade between two resting orders. Needs {@link #finishLegacyBlock}. */
+  public void appendAuctionTrade(Trade trade) {
+    checkOrderInProgress(false);
+    // An order's fills are consecutive, so it gets one index entry for each block.
+    boolean followsFill = event.getType() == EventType.AUCTION_FILL;
+    long previousBlock = log.getOpenBlockNumber();
+    startEvent(EventType.AUCTION_FILL);
+    followsFill &= previousBlock == log.getOpenBlockNumber();
+    Trade.Party buyer = trade.getBuyer();
+    long buyerSequence = OrderIds.getReportSequence(buyer.getOrderId());
+    long sellerSequence = OrderIds.getReportSequence(trade.getSeller().getOrderId());
+    if (!followsFill || buyerSequence != event.orderSequence) {
+      indexOrder(buyerSequence);
+    }
+    if (!followsFill || sellerSequence != event.passiveOrderSequence) {
+      indexOrder(sellerSequence);
+    }
+    event.request.getClientOrderId().copyFrom(buyer.getClientOrderId());
+    event.setAuctionBuyer(
+        trade.getInstrumentId(),
+        buyer.getFirm(),
+        buyerSequence,
+        buyer.getRemainingQuantity() + trade.getQuantity());
+    if (buyer.getRemainingQuantity() == 0) {
+      addEndedId(buyer.getClientOrderId());
+    }
+    addFill(trade, trade.getSeller());
+    publishEvent();
+  }
+
+  /** Pads the open block if it dates from cluster version 1, whose format has no auction fill. */
+  public void finishLegacyBlock() {
+    if (log.getEncoder() instanceof LegacyBlockEncoder) {
+      finishBlock();
+    }
+  }
+
+  private void addFill(Trade trade, Trade.Party passive) {
+    event.addFill(trade.getQuantity());
     event.fillSequence = trade.getSequence();
     event.fillPrice = trade.getPrice();
     event.passiveOrderSequence = OrderIds.getReportSequence(passive.getOrderId());
@@ -274,8 +317,6 @@ public final class EventRecorder {
       duplicates.addEndedId(
           passive.getFirm(), event.request.getInstrumentId(), passive.getClientOrderId());
     }
-    log.getEncoder().writeFill(event);
-    finishEvent(event.sequence + 1);
   }
 
   /** Ends the order in progress. A remainder that is not {@code resting} is reported cancelled. */
@@ -361,14 +402,13 @@ public final class EventRecorder {
     if (orderInProgress) {
       event.setType(EventType.CONTINUATION);
       log.getEncoder().writeEvent(event);
-      indexOrder();
+      indexOrder(event.orderSequence);
     }
   }
 
   /** Lists the open block under the order. */
-  private void indexOrder() {
-    index.addOrderEntry(
-        event.orderSequence, getBlockNumber(event.orderSequence), log.getOpenBlockNumber());
+  private void indexOrder(long orderSequence) {
+    index.addOrderEntry(orderSequence, getBlockNumber(orderSequence), log.getOpenBlockNumber());
   }
 
   private void publishEvent() {

@@ -35,6 +35,8 @@ final class EventRows implements BlockEncoder {
   static final int FILL_SEQUENCE = 6;
   static final int PASSIVE_REMAINDER = 7;
   static final int FULL_ROW_WORDS = 8;
+  // An auction fill is a fill row of the buyer, and then one of the seller.
+  static final int AUCTION_FILL_WORDS = 2 * FULL_ROW_WORDS;
 
   private static final int INITIAL_WORD_COUNT = 256;
 
@@ -125,7 +127,7 @@ final class EventRows implements BlockEncoder {
     ensureRowCapacity();
     long[] target = words;
     int row = length;
-    target[row + KIND] = EventKinds.createKind(EventKinds.FILL);
+    target[row + KIND] = EventKinds.FILL_KIND;
     target[row + FIRM_AND_INSTRUMENT] = event.passiveFirm;
     target[row + ID] = ids.storeId(event.passiveClientOrderId);
     target[row + PRICE] = event.fillPrice;
@@ -203,6 +205,7 @@ final class EventRows implements BlockEncoder {
         int row = writeFullRow(EventKinds.createKind(EventKinds.REQUEST, event), event);
         words[row + CANCELLED_ORDER_COUNT] = event.cancelledOrderCount;
       }
+      case AUCTION_FILL -> writeAuctionFill(event);
       case EXPIRED ->
           words[length++] =
               EventKinds.addCancelCause(
@@ -211,6 +214,18 @@ final class EventRows implements BlockEncoder {
       case GAP -> words[length++] = EventKinds.createKind(EventKinds.GAP);
       case ACCEPTED, FILL -> throw new IllegalArgumentException("type is " + type);
     }
+  }
+
+  private void writeAuctionFill(Event event) {
+    int row = length;
+    words[row + KIND] = EventKinds.AUCTION_FILL_KIND;
+    words[row + FIRM_AND_INSTRUMENT] =
+        ((long) event.request.getInstrumentId() << Integer.SIZE) | event.request.getFirm();
+    words[row + ID] = ids.storeId(event.request.getClientOrderId());
+    words[row + ORDER_SEQUENCE] = event.orderSequence;
+    words[row + PASSIVE_REMAINDER] = event.remainingQuantity;
+    length = row + FULL_ROW_WORDS;
+    writeFill(event);
   }
 
   private int writeOrderRow(long kind, Event event) {

@@ -12,6 +12,11 @@ enum EventType {
   REJECTED(1),
   /** Takes the sequence of the aggressor's report and then that of the resting order's. */
   FILL(2),
+  /**
+   * A fill between two resting orders. The buyer is the event's own order and has the first
+   * sequence. Of the request, only the firm, the instrument and the ID are valid.
+   */
+  AUCTION_FILL(2),
   /** The unfilled remainder of an order did not rest. */
   EXPIRED(1),
   /** Restates the current request at the start of a block, so that each block decodes alone. */
@@ -31,8 +36,12 @@ enum EventType {
   boolean startsRequest() {
     return switch (this) {
       case ACCEPTED, REPLACED, CANCELLED, MASS_CANCELLED, REJECTED -> true;
-      case FILL, EXPIRED, CONTINUATION, GAP, PADDING -> false;
+      case FILL, AUCTION_FILL, EXPIRED, CONTINUATION, GAP, PADDING -> false;
     };
+  }
+
+  boolean isFill() {
+    return this == FILL || this == AUCTION_FILL;
   }
 
   long getSequenceCount() {

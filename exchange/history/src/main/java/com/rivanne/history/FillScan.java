@@ -29,7 +29,7 @@ final class FillScan {
     if (event.getLastSequence() <= request.afterSequence()) {
       return true;
     }
-    if (event.getType() == EventType.FILL
+    if (event.getType().isFill()
         && request
             .selection()
             .includesFill(
@@ -37,7 +37,7 @@ final class FillScan {
       fill.setPosition(
           event.fillCount, event.epoch, event.request.getInstrumentId(), event.fillSequence);
       fill.setTimeUs(event.timeUs);
-      fill.setTrade(event.fillPrice, event.fillQuantity, event.getSide());
+      fill.setTrade(event.fillPrice, event.fillQuantity, event.getType() == EventType.FILL ? event.getSide() : null);
       fill.setParty(event.getSide(), event.request.getFirm(), event.request.getClientOrderId());
       fill.setParty(event.getSide().getOpposite(), event.passiveFirm, event.passiveClientOrderId);
       codec.writeFill(rows, fill);

@@ -53,6 +53,7 @@ final class LegacyBlockEncoder implements BlockEncoder {
     switch (event.getType()) {
       case ACCEPTED -> writeRequest(event.request);
       case FILL -> writeFillFields(event);
+      case AUCTION_FILL -> throw new IllegalStateException("a varint block has no auction fill");
       case GAP -> block.writeByte(EventFormat.GAP_TAG);
       case PADDING -> block.writeByte(EventFormat.PADDING_TAG);
       case EXPIRED ->

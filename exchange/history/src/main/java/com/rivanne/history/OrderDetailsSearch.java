@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives an order's terms and filled value from the events of its own requests, reading blocks
  * from the newest. Passive fills are not indexed, but each replace states the quantity filled so
- * far, and whatever the order gained since its previous event traded at its own price. The search
+ * far, and whatever the order gained since its previous event traded at its own price, except in
+ * auctions, whose fills are indexed. The search
  * ends at a block that the order entered without fills. Used by one thread at a time.
  */
 final class OrderDetailsSearch implements CandidateBlocks.BlockSearch {
@@ -25,16 +26,19 @@ final class OrderDetailsSearch implements CandidateBlocks.BlockSearch {
   private long endSequence;
   // The order's filled quantity at endSequence, once an event has been found.
   private long filledAtEnd;
+  // What auctions filled from endSequence to the order's next event of its own.
+  private long auctionQuantity;
+  private long resultFilledQuantity;
   private BigInteger filledValue = BigInteger.ZERO;
   private String cancelClientOrderId = "";
   private CancelCause cancelCause = CancelCause.NONE;
   private long lastEventSequence;
-  private @Nullable OwnEvent latest;
+  private @Nullable OrderRequest terms;
 
-  /** An event, with the order's filled quantity after it. */
+  /** An event, with the order's filled quantity after it. An auction fill has only its trade. */
   private record OwnEvent(
       long sequence,
-      OrderRequest request,
+      @Nullable OrderRequest request,
       long filledQuantity,
       long fillPrice,
       long fillQuantity) {}
@@ -47,17 +51,16 @@ final class OrderDetailsSearch implements CandidateBlocks.BlockSearch {
 
   /** Returns null if the order was not accepted before the sequence. */
   @Nullable OrderDetails getResult() {
-    if (latest == null) {
+    if (terms == null) {
       return null;
     }
-    OrderRequest terms = latest.request();
     return new OrderDetails(
         terms.getClientOrderId().toString(),
         cancelClientOrderId,
         terms.getSide(),
         terms.getPrice(),
         terms.getQuantity(),
-        Math.max(latest.filledQuantity(), filledBeforeReplace),
+        resultFilledQuantity,
         filledValue,
         cancelCause,
         lastEventSequence);
@@ -68,22 +71,44 @@ final class OrderDetailsSearch implements CandidateBlocks.BlockSearch {
     List<OwnEvent> events = new ArrayList<>();
     block.visitEvents(
         event -> {
-          if (event.orderSequence == orderSequence) {
+          if (event.getType() == EventType.AUCTION_FILL) {
+            collectAuctionFill(event, events);
+          } else if (event.orderSequence == orderSequence) {
             collectEvent(event, events);
           }
           return true;
         });
-    for (OwnEvent event : events.reversed()) {
-      if (latest == null) {
-        latest = event;
-        filledAtEnd = Math.max(event.filledQuantity(), filledBeforeReplace);
-      }
-      addFill(event.request().getPrice(), filledAtEnd - event.filledQuantity());
-      addFill(event.fillPrice(), event.fillQuantity());
-      filledAtEnd = event.filledQuantity() - event.fillQuantity();
-      endSequence = event.sequence();
+    events.reversed().forEach(this::countEvent);
+    return terms != null && filledAtEnd == 0;
+  }
+
+  private void countEvent(OwnEvent event) {
+    addFill(event.fillPrice(), event.fillQuantity());
+    endSequence = event.sequence();
+    OrderRequest request = event.request();
+    if (request == null) {
+      auctionQuantity += event.fillQuantity();
+      return;
     }
-    return latest != null && filledAtEnd == 0;
+    if (terms == null) {
+      terms = request;
+      filledAtEnd = Math.max(event.filledQuantity() + auctionQuantity, filledBeforeReplace);
+      resultFilledQuantity = filledAtEnd;
+    }
+    addFill(request.getPrice(), filledAtEnd - event.filledQuantity() - auctionQuantity);
+    filledAtEnd = event.filledQuantity() - event.fillQuantity();
+    auctionQuantity = 0;
+  }
+
+  private void collectAuctionFill(Event event, List<OwnEvent> events) {
+    boolean isBuyer = event.orderSequence == orderSequence;
+    if (isBuyer || event.passiveOrderSequence == orderSequence) {
+      long sequence = isBuyer ? event.sequence : event.getLastSequence();
+      lastEventSequence = Math.max(lastEventSequence, sequence);
+      if (sequence < endSequence) {
+        events.add(new OwnEvent(sequence, null, 0, event.fillPrice, event.fillQuantity));
+      }
+    }
   }
 
   private void collectEvent(Event event, List<OwnEvent> events) {

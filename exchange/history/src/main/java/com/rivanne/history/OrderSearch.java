@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives how an order that is not live ended, from the last event of its own requests. If that
- * event left the order resting, passive fills must have taken all of it, so they need no index
- * entries. Used by one thread at a time.
+ * event left the order resting, passive or auction fills must have taken all of it. Used by one thread at a time.
  */
 final class OrderSearch implements CandidateBlocks.BlockSearch {
   private final long orderId;
@@ -29,7 +28,7 @@ final class OrderSearch implements CandidateBlocks.BlockSearch {
     long orderSequence = OrderIds.getReportSequence(orderId);
     block.visitEvents(
         event -> {
-          if (event.orderSequence == orderSequence) {
+          if (event.orderSequence == orderSequence && event.getType() != EventType.AUCTION_FILL) {
             result = deriveEndedOrder(event);
           }
           return true;

@@ -75,6 +75,13 @@ final class PackedColumns {
         : readPrice(BlockColumn.IMMEDIATE_PRICE, sideCode);
   }
 
+  /** Selects the slot of an auction fill's instrument, and reads the fill's price. */
+  long readAuctionPrice() {
+    readInstrument();
+    slots.setLastPrice(readPrice(BlockColumn.EARLIER_ORDER_PRICE, 0));
+    return slots.getLastPrice();
+  }
+
   long readPrice(BlockColumn column, int sideCode) {
     return slots.getLastPrice() == 0
         ? readValue(BlockColumn.FIRST_PRICE)

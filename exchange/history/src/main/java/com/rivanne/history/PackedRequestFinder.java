@@ -111,11 +111,22 @@ final class PackedRequestFinder {
         readKey();
         orderSequence = sequence++;
         readEnteringOrder(kind);
+      } else if (kind == EventKinds.AUCTION_FILL_KIND) {
+        skipAuctionFill();
       } else {
         readOtherEvent(kind);
       }
     }
     return kind;
+  }
+
+  private void skipAuctionFill() {
+    columns.readAuctionPrice();
+    quantityCount++;
+    columns.readValue(BlockColumn.EARLIER_ORDER_AGE);
+    columns.readValue(BlockColumn.EARLIER_ORDER_AGE);
+    earlierIdCount += 2;
+    sequence += EventType.AUCTION_FILL.getSequenceCount();
   }
 
   private void readOtherEvent(long kind) {

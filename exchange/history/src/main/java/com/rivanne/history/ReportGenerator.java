@@ -41,12 +41,12 @@ final class ReportGenerator {
         case ACCEPTED -> emitOwnReport(event, ReportKind.ACCEPTED, totalQuantity, remaining);
         case REPLACED -> emitOwnReport(event, ReportKind.REPLACED, totalQuantity, remaining);
         case CANCELLED, EXPIRED -> emitOwnReport(event, ReportKind.CANCELLED, remaining, 0);
-        case FILL -> emitOwnReport(event, ReportKind.FILL, event.fillQuantity, remaining);
+        case FILL, AUCTION_FILL -> emitOwnReport(event, ReportKind.FILL, event.fillQuantity, remaining);
         case MASS_CANCELLED, REJECTED, CONTINUATION, GAP, PADDING -> {}
       }
     }
     if (event.getLastSequence() > throughSequence) {
-      if (event.getType() == EventType.FILL) {
+      if (event.getType().isFill()) {
         emitPassiveFill(event);
       }
       throughSequence = event.getLastSequence();
@@ -58,6 +58,7 @@ final class ReportGenerator {
       return;
     }
     boolean isFill = kind == ReportKind.FILL;
+    boolean isAuctionFill = event.getType() == EventType.AUCTION_FILL;
     report.getClientOrderId().copyFrom(event.getOrderClientOrderId());
     sink.onReport(
         report
@@ -75,7 +76,7 @@ final class ReportGenerator {
             .setFillSequence(isFill ? event.fillSequence : 0)
             .setCancelCause(
                 kind == ReportKind.CANCELLED ? event.getCancelCause() : CancelCause.NONE)
-            .setAggressor(isFill));
+            .setAuctionFill(isAuctionFill).setAggressor(isFill && !isAuctionFill));
   }
 
   private void emitPassiveFill(Event event) {
@@ -98,6 +99,6 @@ final class ReportGenerator {
             .setRemainingQuantity(event.passiveRemainingQuantity)
             .setFillSequence(event.fillSequence)
             .setCancelCause(CancelCause.NONE)
-            .setAggressor(false));
+            .setAuctionFill(event.getType() == EventType.AUCTION_FILL).setAggressor(false));
   }
 }

@@ -6,7 +6,8 @@ import java.math.BigInteger;
 
 /**
  * An order's terms and fills before some report. Unless that report is of a replace, the totals
- * omit the passive fills since the order's latest request, all of which were at {@code price}.
+ * omit the passive fills since the order's latest request, all of which were at {@code price}. They
+ * include every auction fill.
  *
  * @param cancelClientOrderId the ID of the cancel that ended the order, or an empty string
  * @param filledValue the sum of price times quantity over {@code filledQuantity}, in units of
