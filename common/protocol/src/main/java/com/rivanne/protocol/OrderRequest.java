@@ -183,6 +183,11 @@ public final class OrderRequest {
     return ((attributes & (MARKET | TIME_IN_FORCE_MASK)) - 1) >>> 31;
   }
 
+  /** Returns whether the time in force is {@code at_open} or {@code at_close}. */
+  public boolean isAuctionOnly() {
+    return (attributes & TIME_IN_FORCE_MASK) == TIME_IN_FORCE_MASK;
+  }
+
   public boolean isFillOrKill() {
     return (attributes & TIME_IN_FORCE_MASK) == FILL_OR_KILL;
   }

@@ -37,7 +37,10 @@ final class FillScan {
       fill.setPosition(
           event.fillCount, event.epoch, event.request.getInstrumentId(), event.fillSequence);
       fill.setTimeUs(event.timeUs);
-      fill.setTrade(event.fillPrice, event.fillQuantity, event.getType() == EventType.FILL ? event.getSide() : null);
+      fill.setTrade(
+          event.fillPrice,
+          event.fillQuantity,
+          event.getType() == EventType.FILL ? event.getSide() : null);
       fill.setParty(event.getSide(), event.request.getFirm(), event.request.getClientOrderId());
       fill.setParty(event.getSide().getOpposite(), event.passiveFirm, event.passiveClientOrderId);
       codec.writeFill(rows, fill);

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Derives an order's terms and filled value from the events of its own requests, reading blocks
  * from the newest. Passive fills are not indexed, but each replace states the quantity filled so
  * far, and whatever the order gained since its previous event traded at its own price, except in
- * auctions, whose fills are indexed. The search
- * ends at a block that the order entered without fills. Used by one thread at a time.
+ * auctions, whose fills are indexed. The search ends at a block that the order entered without
+ * fills. Used by one thread at a time.
  */
 final class OrderDetailsSearch implements CandidateBlocks.BlockSearch {
   private final long orderSequence;

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives how an order that is not live ended, from the last event of its own requests. If that
- * event left the order resting, passive or auction fills must have taken all of it. Used by one thread at a time.
+ * event left the order resting, passive or auction fills must have taken all of it. Used by one
+ * thread at a time.
  */
 final class OrderSearch implements CandidateBlocks.BlockSearch {
   private final long orderId;

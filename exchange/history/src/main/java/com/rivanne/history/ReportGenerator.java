@@ -41,7 +41,8 @@ final class ReportGenerator {
         case ACCEPTED -> emitOwnReport(event, ReportKind.ACCEPTED, totalQuantity, remaining);
         case REPLACED -> emitOwnReport(event, ReportKind.REPLACED, totalQuantity, remaining);
         case CANCELLED, EXPIRED -> emitOwnReport(event, ReportKind.CANCELLED, remaining, 0);
-        case FILL, AUCTION_FILL -> emitOwnReport(event, ReportKind.FILL, event.fillQuantity, remaining);
+        case FILL, AUCTION_FILL ->
+            emitOwnReport(event, ReportKind.FILL, event.fillQuantity, remaining);
         case MASS_CANCELLED, REJECTED, CONTINUATION, GAP, PADDING -> {}
       }
     }
@@ -76,7 +77,8 @@ final class ReportGenerator {
             .setFillSequence(isFill ? event.fillSequence : 0)
             .setCancelCause(
                 kind == ReportKind.CANCELLED ? event.getCancelCause() : CancelCause.NONE)
-            .setAuctionFill(isAuctionFill).setAggressor(isFill && !isAuctionFill));
+            .setAuctionFill(isAuctionFill)
+            .setAggressor(isFill && !isAuctionFill));
   }
 
   private void emitPassiveFill(Event event) {
@@ -99,6 +101,7 @@ final class ReportGenerator {
             .setRemainingQuantity(event.passiveRemainingQuantity)
             .setFillSequence(event.fillSequence)
             .setCancelCause(CancelCause.NONE)
-            .setAuctionFill(event.getType() == EventType.AUCTION_FILL).setAggressor(false));
+            .setAuctionFill(event.getType() == EventType.AUCTION_FILL)
+            .setAggressor(false));
   }
 }

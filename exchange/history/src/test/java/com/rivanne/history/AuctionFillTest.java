@@ -1,24 +1,26 @@
 package com.rivanne.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import com.rivanne.protocol.OrderRequest;
-import com.rivanne.codec.ByteReader;
-import java.util.ArrayList;
-import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.Trade;
-import com.rivanne.cluster.history.FillCodec;
-import com.rivanne.protocol.wire.OrderDetails;
-import org.junit.jupiter.params.provider.ValueSource;
-import com.rivanne.protocol.Action;
-import java.util.List;
-import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.Side;
+
 import com.rivanne.cluster.history.Fill;
+import com.rivanne.cluster.history.FillCodec;
 import com.rivanne.cluster.history.FillSelection;
-import org.junit.jupiter.api.Test;
-import com.rivanne.cluster.history.FillsRequest;
 import com.rivanne.cluster.history.FillsPage;
+import com.rivanne.cluster.history.FillsRequest;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.Trade;
+import com.rivanne.protocol.wire.OrderDetails;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class AuctionFillTest {
   private static final int INSTRUMENT = 7;
   private static final int SELLER_COUNT = 60;
@@ -40,8 +42,16 @@ class AuctionFillTest {
     long earlyBuyerId = acceptOrder(8, "early-buy", Side.BUY, 100, 1);
     long earlySellerId = acceptOrder(8, "early-sell", Side.SELL, 90, 1);
     Trade trade = new Trade().setTerms(INSTRUMENT, 1, AUCTION_PRICE, 1);
-    trade.getBuyer().setOrder(8, earlyBuyerId, 0).getClientOrderId().copyFrom(ClientOrderId.of("early-buy"));
-    trade.getSeller().setOrder(8, earlySellerId, 0).getClientOrderId().copyFrom(ClientOrderId.of("early-sell"));
+    trade
+        .getBuyer()
+        .setOrder(8, earlyBuyerId, 0)
+        .getClientOrderId()
+        .copyFrom(ClientOrderId.of("early-buy"));
+    trade
+        .getSeller()
+        .setOrder(8, earlySellerId, 0)
+        .getClientOrderId()
+        .copyFrom(ClientOrderId.of("early-sell"));
     replica.history.getRecorder().appendAuctionTrade(trade);
     recordAuction();
     replica.saveSnapshot();
@@ -49,7 +59,10 @@ class AuctionFillTest {
 
     CollectingSink page = new CollectingSink(0, Integer.MAX_VALUE);
     for (long[] sequence = {0}; sequence[0] < replica.history.getLastSequence(); ) {
-      sequence[0] = replica.<Long>awaitCallback(callback -> replica.history.getReader().readReports(sequence[0], page, callback::accept));
+      sequence[0] =
+          replica.<Long>awaitCallback(
+              callback ->
+                  replica.history.getReader().readReports(sequence[0], page, callback::accept));
     }
 
     assertThat(page.reports()).isEqualTo(liveSink.reports());
@@ -95,7 +108,8 @@ class AuctionFillTest {
     RequestIndex requests = replica.history.getRequests();
 
     EndedOrder buyer = replica.awaitCallback(callback -> reader.queryEndedOrder(buyerId, callback));
-    Lookup lookup = replica.awaitLookup(() -> requests.findResult(createOrder(3, "later", Side.SELL, 97, 5)));
+    Lookup lookup =
+        replica.awaitLookup(() -> requests.findResult(createOrder(3, "later", Side.SELL, 97, 5)));
 
     assertThat(List.of(buyer.price(), buyer.quantity())).containsExactly(100L, 1000L);
     assertThat(lookup).isEqualTo(Lookup.FOUND);
@@ -113,8 +127,16 @@ class AuctionFillTest {
     Trade trade = new Trade();
     for (int index = 0; index < SELLER_COUNT; index++) {
       trade.setTerms(INSTRUMENT, replica.history.getFillCount() + 1, AUCTION_PRICE, 2);
-      trade.getBuyer().setOrder(1, buyerId, 998 - 2L * index).getClientOrderId().copyFrom(ClientOrderId.of("buy"));
-      trade.getSeller().setOrder(2, sellerIds[index], 0).getClientOrderId().copyFrom(ClientOrderId.of("sell-" + index));
+      trade
+          .getBuyer()
+          .setOrder(1, buyerId, 998 - 2L * index)
+          .getClientOrderId()
+          .copyFrom(ClientOrderId.of("buy"));
+      trade
+          .getSeller()
+          .setOrder(2, sellerIds[index], 0)
+          .getClientOrderId()
+          .copyFrom(ClientOrderId.of("sell-" + index));
       replica.history.getRecorder().appendAuctionTrade(trade);
       replica.runAllTasks();
     }
@@ -129,14 +151,18 @@ class AuctionFillTest {
     return orderId;
   }
 
-  private static OrderRequest createOrder(int firm, String id, Side side, long price, long quantity) {
+  private static OrderRequest createOrder(
+      int firm, String id, Side side, long price, long quantity) {
     OrderRequest order = new OrderRequest().setFirm(firm).setInstrumentId(INSTRUMENT).setSide(side);
     order.getClientOrderId().copyFrom(ClientOrderId.of(id));
     return order.setPrice(price).setQuantity(quantity);
   }
 
   private String describeTotals(long orderId, long beforeSequence) {
-    OrderDetails details = replica.awaitCallback(callback -> replica.history.getReader().queryOrderDetails(orderId, beforeSequence, callback));
+    OrderDetails details =
+        replica.awaitCallback(
+            callback ->
+                replica.history.getReader().queryOrderDetails(orderId, beforeSequence, callback));
     return details.filledQuantity() + " for " + details.filledValue();
   }
 
@@ -146,12 +172,24 @@ class AuctionFillTest {
     long headSequence = replica.history.getLastSequence();
     for (long sequence = 0; sequence < headSequence; ) {
       var request = new FillsRequest(TestReplica.SHARD, sequence, headSequence, selection, 4096);
-      FillsPage page = replica.awaitCallback(callback -> replica.history.getReader().readFills(request, callback));
+      FillsPage page =
+          replica.awaitCallback(
+              callback -> replica.history.getReader().readFills(request, callback));
       FillCodec codec = new FillCodec(true);
       Fill fill = new Fill();
       for (ByteReader rows = new ByteReader(page.rows()); rows.hasRemaining(); ) {
         codec.readFill(rows, fill);
-        fills.add("%d %d %d %s %d %s %d %s".formatted(fill.getFillSequence(), fill.getPrice(), fill.getQuantity(), fill.getAggressorSide(), fill.getFirm(Side.BUY), fill.getClientOrderId(Side.BUY), fill.getFirm(Side.SELL), fill.getClientOrderId(Side.SELL)));
+        fills.add(
+            "%d %d %d %s %d %s %d %s"
+                .formatted(
+                    fill.getFillSequence(),
+                    fill.getPrice(),
+                    fill.getQuantity(),
+                    fill.getAggressorSide(),
+                    fill.getFirm(Side.BUY),
+                    fill.getClientOrderId(Side.BUY),
+                    fill.getFirm(Side.SELL),
+                    fill.getClientOrderId(Side.SELL)));
       }
       sequence = page.throughSequence();
     }

@@ -3,6 +3,7 @@ package com.rivanne.matching;
 import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.matching.book.BookObserver;
 import com.rivanne.matching.book.OrderBook;
+import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
@@ -11,6 +12,7 @@ import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
+import org.jspecify.annotations.Nullable;
 
 /** Enforces one instrument's price band. Owned by the shard's event loop. */
 final class BandGuard {
@@ -33,20 +35,25 @@ final class BandGuard {
     return terms.withReferencePrice(referencePrice);
   }
 
-  TradingState getState(TradingPhase phase) {
+  TradingState getState(TradingPhase phase, @Nullable AuctionType auctionType) {
     return referencePrice == Prices.NONE
-        ? new TradingState(phase, Prices.NONE, Prices.NONE)
-        : new TradingState(phase, lowerPrice, upperPrice);
+        ? new TradingState(phase, auctionType, Prices.NONE, Prices.NONE)
+        : new TradingState(phase, auctionType, lowerPrice, upperPrice);
   }
 
   /** Returns whether a limit order is priced through the band, or would trade outside it. */
   boolean rejectsOrder(OrderRequest request) {
-    Side side = request.getSide();
-    long price = request.getPrice();
     return request.getOrderType() == OrderType.LIMIT
-        && ((side == Side.BUY ? price > upperPrice : price < lowerPrice)
-            || (isBlocked(side, lowerPrice, upperPrice)
-                && MatchPreview.canTradeWithoutBand(request, book)));
+        && (isPricedThrough(request) || reachesStaleOrder(request));
+  }
+
+  /**
+   * Returns whether the band admits the price of {@code request}, but not that of its first fill.
+   */
+  boolean reachesStaleOrder(OrderRequest request) {
+    return isBlocked(request.getSide(), lowerPrice, upperPrice)
+        && !isPricedThrough(request)
+        && MatchPreview.canTradeWithoutBand(request, book);
   }
 
   /** Returns the worst price at which {@code request} may trade, unless it is rejected. */
@@ -56,14 +63,16 @@ final class BandGuard {
     }
     boolean buying = request.getSide() == Side.BUY;
     if (isBlocked(request.getSide(), lowerPrice, upperPrice)) {
-      return buying ? Limits.MIN_PRICE - 1 : Limits.MAX_PRICE + 1;
+      return OrderBook.getUnreachablePrice(request.getSide());
     }
     return buying ? upperPrice : lowerPrice;
   }
 
   /** Returns why the remainder of {@code request}, which has just been matched, cannot trade. */
   CancelCause findCancelCause(OrderRequest request) {
-    return MatchPreview.canExecuteWithoutBand(request, book)
+    // A volatility range can also stop a fill-or-kill order.
+    return MatchPreview.canExecute(request, book, OrderBook.getLimitPrice(request))
+            && !MatchPreview.canExecute(request, book, getLimitPrice(request))
         ? CancelCause.PRICE_BAND
         : CancelCause.UNFILLED;
   }
@@ -84,7 +93,7 @@ final class BandGuard {
     setReferencePrice(price);
     BookObserver observer = book.getObserver();
     if (observer != null) {
-      observer.onStateChange(book.getLevelChangeCount(), getState(TradingPhase.TRADING));
+      observer.onStateChange(book.getLevelChangeCount(), getState(TradingPhase.TRADING, null));
     }
   }
 
@@ -93,7 +102,14 @@ final class BandGuard {
     return book.canTrade(side, side == Side.BUY ? lower - 1 : upper + 1);
   }
 
-  private void setReferencePrice(long price) {
+  private boolean isPricedThrough(OrderRequest request) {
+    return request.getOrderType() == OrderType.LIMIT
+        && (request.getSide() == Side.BUY
+            ? request.getPrice() > upperPrice
+            : request.getPrice() < lowerPrice);
+  }
+
+  void setReferencePrice(long price) {
     referencePrice = price;
     lowerPrice = terms.computeLowerPrice(price);
     upperPrice = terms.computeUpperPrice(price);

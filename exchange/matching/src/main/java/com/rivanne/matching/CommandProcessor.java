@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.control.AuctionCommand;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
@@ -15,13 +16,12 @@ import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.matching.book.BookObserver;
-import com.rivanne.matching.book.OrderBook;
+import com.rivanne.matching.auction.Auctions;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
-import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 
@@ -32,12 +32,14 @@ public final class CommandProcessor {
   private final OrderStore orders;
   private final BulkCanceller bulkCanceller;
   private final RiskChecker riskChecker;
+  private final Auctions auctions;
   private final PriceBands bands;
   private final SessionTable sessions = new SessionTable();
   private final RevocationTable revocations;
   private final ReferenceRejections rejections;
   private ShardControls controls = ShardControls.NONE;
-  private Outcome lastOutcome;
+  private boolean lastCommandApplied;
+  private int lastCancelledCount;
 
   CommandProcessor(
       int shard,
@@ -53,7 +55,7 @@ public final class CommandProcessor {
     this.orders = markets.getOrders();
     this.bulkCanceller = engine.getBulkCanceller();
     this.riskChecker = engine.getRiskChecker();
-    lastOutcome = describeState();
+    this.auctions = engine.getAuctions();
   }
 
   public ShardControls getControls() {
@@ -67,9 +69,7 @@ public final class CommandProcessor {
 
   /** Returns what market data shows of one of the shard's instruments. */
   public TradingState getTradingState(int instrumentId) {
-    TradingPhase phase = controls.getPhase(instrumentId);
-    BandGuard band = markets.findBand(instrumentId);
-    return band == null ? new TradingState(phase, Prices.NONE, Prices.NONE) : band.getState(phase);
+    return markets.getTradingState(instrumentId);
   }
 
   PriceBands getBands() {
@@ -82,12 +82,12 @@ public final class CommandProcessor {
 
   /** Returns the outcome of a request that changes nothing. */
   public Outcome describeState() {
-    return new Outcome(false, 0, getListing(), controls, bands.listBands());
+    return createOutcome(false, 0);
   }
 
-  /** Returns the outcome of the latest command entry. */
+  /** Returns the outcome of the command entry that has just been applied. */
   public Outcome getLastOutcome() {
-    return lastOutcome;
+    return createOutcome(lastCommandApplied, lastCancelledCount);
   }
 
   /** Applies the body of a command entry, or returns false if that entry must be suspended. */
@@ -95,12 +95,14 @@ public final class CommandProcessor {
     long expectedRevision = entry.readSignedVarLong();
     boolean fenced = expectedRevision != ShardEntries.ANY_REVISION;
     if (!markets.isConfigured() || (fenced && expectedRevision != controls.revision())) {
-      lastOutcome = describeState();
+      lastCommandApplied = false;
+      lastCancelledCount = 0;
       return true;
     }
     int cancelledCount =
         switch (ShardCommand.readFrom(entry)) {
           case SetHalted command -> setHalted(command);
+          case AuctionCommand command -> applyAuctionCommand(command);
           case SetBand command -> setBand(command);
           case SetFirmControl command -> setFirmControl(command);
           case ExtendListing command -> extendListing(command);
@@ -115,7 +117,8 @@ public final class CommandProcessor {
       controls = controls.withNextRevision();
     }
     riskChecker.setControls(controls);
-    lastOutcome = new Outcome(true, cancelledCount, getListing(), controls, bands.listBands());
+    lastCommandApplied = true;
+    lastCancelledCount = cancelledCount;
     return true;
   }
 
@@ -127,24 +130,48 @@ public final class CommandProcessor {
   void restoreState(ByteReader reader) {
     sessions.restoreState(reader);
     controls = ShardControls.readFrom(reader);
+    controls.phases().keySet().forEach(id -> markets.getMarket(id).setHalted(true));
     riskChecker.setControls(controls);
   }
 
-  private void publishState(int instrumentId) {
-    OrderBook book = markets.getBook(instrumentId);
-    BookObserver observer = book.getObserver();
-    if (observer != null) {
-      observer.onStateChange(book.getLevelChangeCount(), getTradingState(instrumentId));
+  private Outcome createOutcome(boolean applied, int cancelledCount) {
+    return new Outcome(
+        applied,
+        cancelledCount,
+        getListing(),
+        controls,
+        bands.listBands(),
+        auctions.describeMarkets());
+  }
+
+  private void changeHalts(List<Integer> instrumentIds, boolean halted) {
+    controls =
+        controls.withPhase(instrumentIds, halted ? TradingPhase.HALTED : TradingPhase.TRADING);
+    for (int instrumentId : instrumentIds) {
+      markets.getMarket(instrumentId).setHalted(halted);
+      markets.publishState(instrumentId);
     }
   }
 
   // Each of the following returns the number of cancelled orders, or BulkCanceller.SUSPENDED.
 
   private int setHalted(SetHalted command) {
-    var ownIds = command.instrumentIds().stream().filter(markets::hasMarket).toList();
-    controls =
-        controls.withPhase(ownIds, command.halted() ? TradingPhase.HALTED : TradingPhase.TRADING);
-    ownIds.forEach(this::publishState);
+    changeHalts(
+        command.instrumentIds().stream().filter(markets::hasMarket).toList(), command.halted());
+    return 0;
+  }
+
+  private int applyAuctionCommand(AuctionCommand command) {
+    if (!auctions.applyCommand(command)) {
+      return BulkCanceller.SUSPENDED;
+    }
+    if (command instanceof AuctionCommand.StartAuctions start) {
+      changeHalts(
+          start.instrumentIds().stream()
+              .filter(id -> controls.getPhase(id) == TradingPhase.HALTED)
+              .toList(),
+          false);
+    }
     return 0;
   }
 
@@ -152,7 +179,7 @@ public final class CommandProcessor {
     for (int instrumentId : command.instrumentIds()) {
       if (markets.hasMarket(instrumentId)) {
         bands.setBand(instrumentId, command.band());
-        publishState(instrumentId);
+        markets.publishState(instrumentId);
       }
     }
     return 0;
@@ -177,9 +204,11 @@ public final class CommandProcessor {
       controls = controls.withListing(listing);
     }
     if (command.open() && controls.listing().isExtensionOf(listing)) {
+      int earlierCount = markets.getMarkets().size();
       markets.extendConfig(
           listing.firmCount(),
           listing.instruments().stream().filter(added -> added.shard() == shard).toList());
+      markets.getMarkets().stream().skip(earlierCount).forEach(auctions::openMarket);
     }
     return 0;
   }

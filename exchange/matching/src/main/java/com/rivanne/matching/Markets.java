@@ -3,13 +3,20 @@ package com.rivanne.matching;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.matching.auction.Market;
+import com.rivanne.matching.book.BookObserver;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.TradingPhase;
+import com.rivanne.protocol.TradingState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -23,6 +30,9 @@ final class Markets {
   private ShardConfig config = ShardConfig.EMPTY;
   // Indexed by instrument ID; null for the instruments of other shards.
   private OrderBook[] booksById = {};
+  private Market[] marketsById = {};
+  // In the order of the configuration.
+  private final List<Market> markets = new ArrayList<>();
   // Indexed by instrument ID. Empty until a band is set, so that it needs no CPU cache.
   private @Nullable BandGuard[] bandsById = {};
 
@@ -47,10 +57,13 @@ final class Markets {
   void extendConfig(int firmCount, List<InstrumentConfig> instruments) {
     int maxId = instruments.stream().mapToInt(InstrumentConfig::id).max().orElse(-1);
     booksById = Arrays.copyOf(booksById, Math.max(booksById.length, maxId + 1));
+    marketsById = Arrays.copyOf(marketsById, booksById.length);
     List<InstrumentConfig> allInstruments = new ArrayList<>(config.instruments());
     for (InstrumentConfig instrument : instruments) {
       if (!hasMarket(instrument.id())) {
         booksById[instrument.id()] = new OrderBook(orders, instrument.tickSize());
+        marketsById[instrument.id()] = new Market(instrument.id(), booksById[instrument.id()]);
+        markets.add(marketsById[instrument.id()]);
         allInstruments.add(instrument);
       }
     }
@@ -92,6 +105,41 @@ final class Markets {
 
   @Nullable OrderBook findBook(int instrumentId) {
     return instrumentId < booksById.length ? booksById[instrumentId] : null;
+  }
+
+  /** Returns a live view, in the order of the configuration. */
+  List<Market> getMarkets() {
+    return Collections.unmodifiableList(markets);
+  }
+
+  Market getMarket(int instrumentId) {
+    return marketsById[instrumentId];
+  }
+
+  @Nullable Market findMarket(int instrumentId) {
+    return instrumentId < marketsById.length ? marketsById[instrumentId] : null;
+  }
+
+  /** Returns what market data shows of an instrument, which need not be open yet. */
+  TradingState getTradingState(int instrumentId) {
+    Market market = findMarket(instrumentId);
+    if (market == null) {
+      return TradingState.UNRESTRICTED;
+    }
+    TradingPhase phase = market.getPhase();
+    AuctionType auctionType = phase == TradingPhase.AUCTION ? market.getAuctionType() : null;
+    BandGuard band = findBand(instrumentId);
+    return band == null
+        ? new TradingState(phase, auctionType, Prices.NONE, Prices.NONE)
+        : band.getState(phase, auctionType);
+  }
+
+  void publishState(int instrumentId) {
+    OrderBook book = getBook(instrumentId);
+    BookObserver observer = book.getObserver();
+    if (observer != null) {
+      observer.onStateChange(book.getLevelChangeCount(), getTradingState(instrumentId));
+    }
   }
 
   @Nullable BandGuard findBand(int instrumentId) {

@@ -6,6 +6,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,10 @@ final class MatchPreview {
   private final IntArrayList ownOrders = new IntArrayList();
   private int maxFillOrKillDepth = VERSION_3_FILL_OR_KILL_DEPTH;
   private boolean valuesActualFills;
-  // The worst price at which the current request may trade, within any price band.
+  // The worst price at which the current request may trade, within any band and ranges.
   private long limitPrice;
+  // Likewise, without the volatility ranges.
+  private long bandLimitPrice;
   // Of the latest scan: the highest price of the other firms' orders, and the number of all orders.
   private long highestPrice;
   private int scanDepth;
@@ -42,20 +45,44 @@ final class MatchPreview {
         rules.hasVersion4Rules() ? Integer.MAX_VALUE : VERSION_3_FILL_OR_KILL_DEPTH;
   }
 
-  /** Returns whether {@code request} would get a fill if its instrument had no price band. */
+  /** Returns whether {@code request} would get a fill if its instrument had no band or range. */
   static boolean canTradeWithoutBand(OrderRequest request, OrderBook book) {
-    return book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
+    return !book.isCollecting()
+        && book.canTrade(request.getSide(), OrderBook.getLimitPrice(request));
   }
 
-  /** As above, but a fill-or-kill order needs its whole quantity. */
-  static boolean canExecuteWithoutBand(OrderRequest request, OrderBook book) {
+  /** Returns whether {@code request} would get a fill, or its whole quantity if fill-or-kill. */
+  static boolean canExecute(OrderRequest request, OrderBook book, long limitPrice) {
     long minQuantity = request.isFillOrKill() ? request.getQuantity() : 1;
-    return book.canFill(request.getSide(), OrderBook.getLimitPrice(request), minQuantity);
+    return book.canFill(request.getSide(), limitPrice, minQuantity);
   }
 
   /** Makes {@code request}, whose terms are valid, the subject of the following calls. */
-  void startRequest(OrderRequest request, @Nullable BandGuard band) {
-    limitPrice = band == null ? OrderBook.getLimitPrice(request) : band.getLimitPrice(request);
+  void startRequest(OrderRequest request, OrderBook book, @Nullable BandGuard band) {
+    if (book.isCollecting()) {
+      limitPrice = OrderBook.getUnreachablePrice(request.getSide());
+    } else {
+      limitPrice = band == null ? OrderBook.getLimitPrice(request) : band.getLimitPrice(request);
+    }
+    bandLimitPrice = limitPrice;
+    if (book.hasRanges() && canTrade(request, book)) {
+      limitPrice =
+          markets
+              .getMarket(request.getInstrumentId())
+              .restrictLimitPrice(request.getSide(), limitPrice);
+    }
+  }
+
+  /** Call after the match. Returns whether only a volatility range stops the remainder. */
+  boolean isStoppedByRange(OrderRequest request, OrderBook book) {
+    return limitPrice != bandLimitPrice && book.canTrade(request.getSide(), bandLimitPrice);
+  }
+
+  /** Returns whether {@code request} is a market order that could rest in an auction. */
+  boolean mayRestAsMarketOrder(OrderRequest request, OrderBook book) {
+    return request.getOrderType() == OrderType.MARKET
+        && (book.isCollecting()
+            || (limitPrice != bandLimitPrice && request.getTimeInForce() == TimeInForce.DAY));
   }
 
   long getLimitPrice() {

@@ -3,6 +3,7 @@ package com.rivanne.matching;
 import com.rivanne.history.EventRecorder;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.auction.Auctions;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.Action;
@@ -12,6 +13,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.Objects;
 
@@ -32,6 +34,8 @@ final class MatchingEngine {
   private final SelfTradeGuard selfTradeGuard;
   private final MatchPreview preview;
   private final TradeRecorder trades;
+  private final OrderControls controls;
+  private final Auctions auctions;
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private boolean scanLimitEnabled;
 
@@ -52,11 +56,16 @@ final class MatchingEngine {
     preview = new MatchPreview(markets);
     trades = new TradeRecorder(orders, history, epochs);
     selfTradeGuard = new SelfTradeGuard(preview, canceller);
-    riskChecker = new RiskChecker(preview);
+    riskChecker = new RiskChecker(preview, markets);
+    controls = new OrderControls(markets, preview, riskChecker, canceller);
+    var effects = new ShardAuctionEffects(markets, trades, canceller);
+    auctions =
+        new Auctions(markets.getMarkets(), markets::findMarket, orders, history, epochs, effects);
   }
 
   void setRules(ShardRules rules) {
     preview.setRules(rules);
+    controls.setRules(rules);
     scanLimitEnabled = rules.hasVersion4Rules();
   }
 
@@ -76,6 +85,10 @@ final class MatchingEngine {
 
   RiskChecker getRiskChecker() {
     return riskChecker;
+  }
+
+  Auctions getAuctions() {
+    return auctions;
   }
 
   BulkCanceller getBulkCanceller() {
@@ -170,13 +183,9 @@ final class MatchingEngine {
   }
 
   private Reason checkControls(OrderRequest request, OrderBook book) {
-    BandGuard band = markets.findBand(request.getInstrumentId());
+    BandGuard band = book.isCollecting() ? null : markets.findBand(request.getInstrumentId());
     banded = band != null;
-    preview.startRequest(request, band);
-    Reason reason = riskChecker.checkOrder(request, book);
-    return band != null && reason == Reason.NONE && band.rejectsOrder(request)
-        ? Reason.PRICE_BAND
-        : reason;
+    return controls.checkOrder(request, book, band);
   }
 
   private void enterOrder(OrderRequest request, OrderBook book, ResultListener results) {
@@ -184,7 +193,7 @@ final class MatchingEngine {
       rejectRequest(request, Reason.POST_ONLY_WOULD_TRADE, results);
       return;
     }
-    if (request.canRest()
+    if ((request.canRest() || book.isCollecting())
         && !markets.hasCapacity(request.getFirm())
         && !preview.canFill(request, book)) {
       rejectRequest(request, Reason.BOOK_FULL, results);
@@ -260,12 +269,35 @@ final class MatchingEngine {
     trades.startOrder(orderId, quantity);
     long remainingQuantity =
         book.matchOrder(request, preview.getLimitPrice(), quantity - preventedQuantity, trades);
-    boolean resting = preventedQuantity == 0 && remainingQuantity > 0 && request.canRest();
-    if (resting) {
-      orders.setSessionId(book.addOrder(orderId, request, remainingQuantity), sessionId);
-    }
+    boolean resting =
+        preventedQuantity == 0
+            && remainingQuantity > 0
+            && restRemainder(request, book, orderId, remainingQuantity);
     finishOrder(
         request, resting, preventedQuantity > 0, remainingQuantity < quantity - preventedQuantity);
+  }
+
+  /** Starts a volatility auction if a range has stopped the order. Returns whether it rests. */
+  private boolean restRemainder(OrderRequest request, OrderBook book, long orderId, long quantity) {
+    if (preview.isStoppedByRange(request, book)) {
+      auctions.interruptTrading(markets.getMarket(request.getInstrumentId()));
+      banded = false;
+    }
+    int order;
+    if (request.canRest()) {
+      order = book.addOrder(orderId, request, quantity);
+    } else if (book.isCollecting()
+        && request.getTimeInForce() != TimeInForce.IOC
+        && markets.hasCapacity(request.getFirm())) {
+      order =
+          markets
+              .getMarket(request.getInstrumentId())
+              .addAuctionOnlyOrder(orderId, request, quantity);
+    } else {
+      return false;
+    }
+    orders.setSessionId(order, sessionId);
+    return true;
   }
 
   private void finishOrder(

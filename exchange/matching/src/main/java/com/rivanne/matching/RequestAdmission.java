@@ -54,6 +54,9 @@ final class RequestAdmission implements Admission {
   @Override
   public void startBatch(int flags) {
     diskFull = (flags & ShardEntries.DISK_FULL) != 0;
+    if (diskFull) {
+      engine.getAuctions().postponeUncrosses();
+    }
     history.getDays().getInstrumentIdBounds().setEnabled(true);
     days.getIdReuseDays().startBatch(true, days.getOpenDay());
   }

@@ -41,7 +41,9 @@ final class RestingOrderCodec {
           addChange(table, INSTRUMENT_ID, source.getInstrumentId(order), previous);
           addChange(table, PRICE, source.getPrice(order), previous);
           addChange(table, ORDER_ID, source.getOrderId(order), previous);
-          table.addValue(SIDE_AND_TIME_IN_FORCE, source.getSide(order).getCode() | (source.getTimeInForce(order).getCode() << 1));
+          table.addValue(
+              SIDE_AND_TIME_IN_FORCE,
+              source.getSide(order).getCode() | (source.getTimeInForce(order).getCode() << 1));
           table.addValue(FIRM, source.getFirm(order));
           table.addValue(QUANTITY, source.getQuantity(order));
           table.addValue(FILLED_QUANTITY, source.getFilledQuantity(order));

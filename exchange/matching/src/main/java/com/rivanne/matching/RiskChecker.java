@@ -6,16 +6,14 @@ import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
-import com.rivanne.protocol.TradingPhase;
-import org.agrona.collections.Int2ObjectHashMap;
 
-/** Checks new orders and replaces against the operator's controls. Owned by the shard's loop. */
+/** Checks new orders and replaces against their firms' controls. Owned by the shard's loop. */
 final class RiskChecker {
   private final MatchPreview preview;
-  // Lacks the instruments that are trading.
-  private final Int2ObjectHashMap<TradingPhase> phases = new Int2ObjectHashMap<>();
+  private final Markets markets;
   private FirmValues blockedFirms = FirmValues.EMPTY;
   private FirmValues maxQuantities = FirmValues.EMPTY;
   private FirmValues maxValues = FirmValues.EMPTY;
@@ -24,41 +22,31 @@ final class RiskChecker {
   private long lowestMaxValue;
   private boolean active;
 
-  RiskChecker(MatchPreview preview) {
+  RiskChecker(MatchPreview preview, Markets markets) {
+    this.markets = markets;
     this.preview = preview;
   }
 
   void setControls(ShardControls controls) {
-    phases.clear();
-    phases.putAll(controls.phases());
     blockedFirms = controls.getValues(FirmControl.BLOCKED);
     maxQuantities = controls.getValues(FirmControl.MAX_ORDER_QUANTITY);
     maxValues = controls.getValues(FirmControl.MAX_ORDER_VALUE);
     lowestMaxQuantity = maxQuantities.findLowestValue();
     lowestMaxValue = maxValues.findLowestValue();
-    active =
-        !(phases.isEmpty()
-            && blockedFirms.isEmpty()
-            && maxQuantities.isEmpty()
-            && maxValues.isEmpty());
+    active = !(blockedFirms.isEmpty() && maxQuantities.isEmpty() && maxValues.isEmpty());
   }
 
-  /**
-   * Returns the reason to reject {@code request}, whose terms are valid, or {@link Reason#NONE}.
-   */
+  boolean isBlocked(int firm) {
+    return active && blockedFirms.getValue(firm) != 0;
+  }
+
+  /** Returns the limit that the previewed {@code request} violates, or {@link Reason#NONE}. */
   Reason checkOrder(OrderRequest request, OrderBook book) {
     return active ? findViolation(request, book) : Reason.NONE;
   }
 
   private Reason findViolation(OrderRequest request, OrderBook book) {
     int firm = request.getFirm();
-    if (blockedFirms.getValue(firm) != 0) {
-      return Reason.FIRM_BLOCKED;
-    }
-    TradingPhase phase = phases.get(request.getInstrumentId());
-    if (phase != null && phase.getOrderRejection() != Reason.NONE) {
-      return phase.getOrderRejection();
-    }
     long maxQuantity =
         request.getQuantity() <= lowestMaxQuantity ? 0 : maxQuantities.getValue(firm);
     if (maxQuantity != 0 && request.getQuantity() > maxQuantity) {
@@ -70,6 +58,16 @@ final class RiskChecker {
       return Reason.NONE;
     }
     long maxValue = maxValues.getValue(firm);
+    if (maxValue != 0 && preview.mayRestAsMarketOrder(request, book)) {
+      long referencePrice =
+          markets.getMarket(request.getInstrumentId()).getPrices().getReferencePrice();
+      if (referencePrice == Prices.NONE) {
+        return Reason.NO_REFERENCE_PRICE;
+      }
+      if (referencePrice > maxValue / request.getQuantity()) {
+        return Reason.FIRM_VALUE_LIMIT;
+      }
+    }
     return maxValue != 0 && exceedsPrice(request, book, maxValue / request.getQuantity())
         ? Reason.FIRM_VALUE_LIMIT
         : Reason.NONE;

@@ -1,7 +1,9 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
+import com.rivanne.matching.auction.Auctions;
 import com.rivanne.matching.entry.StreamAliases;
 import com.rivanne.settlement.ShardEpochs;
 
@@ -20,6 +22,7 @@ final class ShardComponents {
   final ReferenceRejections referenceRejections = new ReferenceRejections();
   final OrderQueries queries;
   final MatchingEngine engine;
+  final Auctions auctions;
   final CommandProcessor commands;
   final TradingDays days;
   final ShardClock clock;
@@ -33,9 +36,10 @@ final class ShardComponents {
     streams = new StreamTable(hashSeed, () -> markets.getConfig().limits().maxStreams());
     queries = new OrderQueries(markets, history);
     engine = new MatchingEngine(markets, history, epochs, queries);
+    auctions = engine.getAuctions();
     commands =
         new CommandProcessor(history.getShard(), markets, engine, revocations, referenceRejections);
-    days = new TradingDays(epochs, history, engine.getBulkCanceller());
+    days = new TradingDays(epochs, history, engine.getBulkCanceller(), this::closeMarkets);
     clock = new ShardClock(history, days);
   }
 
@@ -70,6 +74,19 @@ final class ShardComponents {
         && history.getLastSequence() > 0) {
       TransactTimes transactTimes = history.getDays().getTransactTimes();
       transactTimes.startAfterUpgrade(days.getOpenDay(), history.getTimeUs());
+    }
+  }
+
+  /** Applies a seal, and ends the auctions that are due. Returns false to suspend the entry. */
+  boolean applySeal(long throughEpoch, long settledEpoch, DaySchedule announced) {
+    // A repeated seal can advance the window further, which would split an uncross.
+    return (auctions.isUncrossing() || days.applySeal(throughEpoch, settledEpoch, announced))
+        && (!rules.hasAuctions() || auctions.endDueAuctions(days.getSchedule()));
+  }
+
+  private void closeMarkets(int day) {
+    if (rules.hasAuctions()) {
+      auctions.closeDay(day);
     }
   }
 }

@@ -39,6 +39,14 @@ record ShardRules(int clusterVersion, int legacyFlags) {
     return clusterVersion >= ClusterVersions.V5;
   }
 
+  /**
+   * Returns whether the shard has auctions and closing prices, lets reductions pass in every phase,
+   * and cancels the orders that block a price band.
+   */
+  boolean hasAuctions() {
+    return clusterVersion >= ClusterVersions.V5;
+  }
+
   /** Returns whether snapshots hold the digest, the last prices and packed history blocks. */
   boolean hasVersion2State() {
     return clusterVersion >= ClusterVersions.V2;

@@ -38,6 +38,7 @@ final class ShardSnapshotCodec {
     TradingDays days = shard.days;
     var sessions = shard.commands.getSessions();
     var bands = shard.commands.getBands();
+    var closingPrices = shard.auctions.getClosingPrices();
     var references = shard.referenceRejections;
     var scanLimiter = shard.engine.getScanLimiter();
     var idBounds = shard.history.getDays().getInstrumentIdBounds();
@@ -54,6 +55,8 @@ final class ShardSnapshotCodec {
         new Section("controls", shard.commands::captureState, shard.commands::restoreState),
         new Section("grace-periods", sessions::capturePeriods, sessions::restorePeriods),
         new Section("days", days::captureState, days::restoreState),
+        new Section("auctions", shard.auctions::captureState, shard.auctions::restoreState),
+        new Section("closing-prices", closingPrices::captureState, closingPrices::restoreState),
         new Section("bands", bands::captureState, bands::restoreState),
         new Section(
             "revocations", shard.revocations::captureState, shard.revocations::restoreState),

@@ -12,6 +12,8 @@ import com.rivanne.history.RetryCache;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
 import com.rivanne.history.index.HashKey;
+import com.rivanne.matching.auction.Auctions;
+import com.rivanne.matching.auction.Market;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
@@ -117,6 +119,16 @@ public final class ShardState {
     return shard.commands;
   }
 
+  /** Returns the phase and prices of an instrument, or null if the shard does not list it. */
+  public @Nullable Market findMarket(int instrumentId) {
+    return shard.markets.findMarket(instrumentId);
+  }
+
+  /** Returns the auctions, only to read. */
+  public Auctions getAuctions() {
+    return shard.auctions;
+  }
+
   public RevocationTable getRevocations() {
     return shard.revocations;
   }
@@ -204,7 +216,7 @@ public final class ShardState {
       case SWAP_CHECKPOINT -> shard.checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case REJECTION -> unlistedInstruments.applyRejection(ReferenceRejection.readFrom(entry));
       case SEAL_EPOCH -> {
-        if (!shard.days.applySeal(
+        if (!shard.applySeal(
             entry.readVarLong(), entry.readVarLong(), DaySchedule.readFrom(entry))) {
           return false;
         }

@@ -39,4 +39,15 @@ final class TradeRecorder implements FillListener {
     history.getRecorder().appendTrade(trade);
     epochs.addTrade(trade);
   }
+
+  void recordAuctionFill(
+      int buyOrder, int sellOrder, long fillSequence, long price, long quantity) {
+    trade
+        .setTerms(orders.getInstrumentId(buyOrder), fillSequence, price, quantity)
+        .setAggressorSide(null);
+    orders.loadParty(buyOrder, trade.getBuyer());
+    orders.loadParty(sellOrder, trade.getSeller());
+    history.getRecorder().appendAuctionTrade(trade);
+    epochs.addTrade(trade);
+  }
 }

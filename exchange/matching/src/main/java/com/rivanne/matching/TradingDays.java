@@ -14,6 +14,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Seals a shard's epochs, and closes and archives its trading days as the ledger's schedule says.
@@ -31,6 +32,8 @@ public final class TradingDays {
   private final ShardHistory history;
   private final RequestIndex requests;
   private final BulkCanceller canceller;
+  // Gets each day whose orders have expired.
+  private final IntConsumer closeListener;
   // Rejected because their day had not begun. Duplicate detection for that day does not search the
   // day that recorded them, which may be archived by then.
   private final RejectionTable prematureRequests = new RejectionTable();
@@ -47,7 +50,12 @@ public final class TradingDays {
   // Zero until a day is archived, because a client that does not know the day sends 0.
   private int firstRetainedDay;
 
-  TradingDays(ShardEpochs epochs, ShardHistory history, BulkCanceller canceller) {
+  TradingDays(
+      ShardEpochs epochs,
+      ShardHistory history,
+      BulkCanceller canceller,
+      IntConsumer closeListener) {
+    this.closeListener = closeListener;
     this.epochs = epochs;
     this.history = history;
     requests = history.getRequests();
@@ -377,6 +385,7 @@ public final class TradingDays {
     if (canceller.cancelOrders(_ -> true, CancelCause.DAY_CLOSED) == BulkCanceller.SUSPENDED) {
       return false;
     }
+    closeListener.accept(schedule.closingDay());
     history.getDays().endDay(schedule.closingDay(), schedule.closeEpoch());
     openDay = schedule.closingDay() + 1;
     openTimeUs = history.getTimeUs();

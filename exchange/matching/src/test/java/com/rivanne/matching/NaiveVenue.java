@@ -186,9 +186,18 @@ final class NaiveVenue {
     long maxValue = getControl(request, FirmControl.MAX_ORDER_VALUE);
     if (getControl(request, FirmControl.BLOCKED) != 0) {
       return Reason.FIRM_BLOCKED;
-    } else if (haltedInstrumentIds.contains(request.getInstrumentId())) {
+    } else if (haltedInstrumentIds.contains(request.getInstrumentId()) && !isReduction(request)) {
       return Reason.INSTRUMENT_HALTED;
-    } else if (maxQuantity != 0 && request.getQuantity() > maxQuantity) {
+    }
+    PriceBand band = bands.get(request.getInstrumentId());
+    boolean pricedThrough =
+        request.getOrderType() == OrderType.LIMIT && isPricedThrough(request, band);
+    if (!pricedThrough) {
+      findCounterparties(request).stream()
+          .filter(resting -> isPricedThrough(resting.terms, band))
+          .forEach(resting -> cancelOrder(resting, CancelCause.PRICE_BAND));
+    }
+    if (maxQuantity != 0 && request.getQuantity() > maxQuantity) {
       return Reason.FIRM_QUANTITY_LIMIT;
     }
     long price = request.getPrice();
@@ -203,11 +212,15 @@ final class NaiveVenue {
     if (maxValue != 0 && price * request.getQuantity() > maxValue) {
       return Reason.FIRM_VALUE_LIMIT;
     }
-    boolean violatesBand =
-        request.getOrderType() == OrderType.LIMIT
-            && (isPricedThrough(request, bands.get(request.getInstrumentId()))
-                || !findCounterpartiesInBand(request).equals(findCounterparties(request)));
-    return violatesBand ? Reason.PRICE_BAND : Reason.NONE;
+    return pricedThrough && !isReduction(request) ? Reason.PRICE_BAND : Reason.NONE;
+  }
+
+  private boolean isReduction(OrderRequest request) {
+    Order order = request.getAction() == Action.REPLACE ? findOriginalOrder(request) : null;
+    return order != null
+        && request.getSide() == order.terms.getSide()
+        && request.getPrice() == order.terms.getPrice()
+        && request.getQuantity() <= order.terms.getQuantity();
   }
 
   /** Returns those of {@code crossed} with which {@code request} would trade. */

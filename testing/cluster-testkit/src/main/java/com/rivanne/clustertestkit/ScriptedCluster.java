@@ -6,6 +6,7 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.control.AuctionOverview;
 import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.Listing;
@@ -230,7 +231,12 @@ public final class ScriptedCluster {
               .filter(instrument -> instrument.shard() == shard)
               .toList();
       new ControlResponse.Outcome(
-              false, 0, new ShardListing(shard, 9, open, additions), ShardControls.NONE, List.of())
+              false,
+              0,
+              new ShardListing(shard, 9, open, additions),
+              ShardControls.NONE,
+              List.of(),
+              AuctionOverview.EMPTY)
           .writeTo(connection.beginFrame());
       connection.endFrame();
     }

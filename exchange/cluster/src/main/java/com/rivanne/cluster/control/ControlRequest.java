@@ -13,15 +13,28 @@ import org.jspecify.annotations.Nullable;
  * @param command null for a linearizable read
  * @param rejectionIndex unless {@link #NO_REJECTIONS}, the read asks for the {@link
  *     ControlResponse.RejectionPage} that starts at this index
+ * @param closedDay unless 0, the read asks for that day's {@link ControlResponse.ClosingPrices}
  */
 public record ControlRequest(
-    int shard, long expectedRevision, int rejectionIndex, @Nullable ShardCommand command) {
+    int shard,
+    long expectedRevision,
+    int rejectionIndex,
+    int closedDay,
+    @Nullable ShardCommand command) {
   public static final int NO_REJECTIONS = -1;
 
   private static final int VERSION = 2;
 
   public ControlRequest(int shard, long expectedRevision, @Nullable ShardCommand command) {
-    this(shard, expectedRevision, NO_REJECTIONS, command);
+    this(shard, expectedRevision, NO_REJECTIONS, 0, command);
+  }
+
+  public static ControlRequest createRejectionRead(int shard, int rejectionIndex) {
+    return new ControlRequest(shard, 0, rejectionIndex, 0, null);
+  }
+
+  public static ControlRequest createClosingPriceRead(int shard, int closedDay) {
+    return new ControlRequest(shard, 0, NO_REJECTIONS, closedDay, null);
   }
 
   public static ControlRequest readFrom(ByteReader frame) {
@@ -30,6 +43,7 @@ public record ControlRequest(
         frame.readVarInt(),
         frame.readVarLong(),
         frame.readVarInt() - 1,
+        frame.readVarInt(),
         frame.hasRemaining() ? ShardCommand.readFrom(frame) : null);
   }
 
@@ -38,6 +52,7 @@ public record ControlRequest(
     frame.writeVarInt(shard);
     frame.writeVarLong(expectedRevision);
     frame.writeVarInt(rejectionIndex + 1);
+    frame.writeVarInt(closedDay);
     if (command != null) {
       command.writeTo(frame);
     }

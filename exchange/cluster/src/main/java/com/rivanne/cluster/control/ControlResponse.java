@@ -21,9 +21,12 @@ public sealed interface ControlResponse {
               frame.readVarInt(),
               ShardListing.readFrom(frame),
               ShardControls.readFrom(frame),
-              ListCodec.readList(frame, InstrumentBand::readFrom));
+              ListCodec.readList(frame, InstrumentBand::readFrom),
+              AuctionOverview.readFrom(frame));
       case RejectionPage.TYPE ->
           new RejectionPage(ListCodec.readList(frame, ReferenceRejection::readFrom));
+      case ClosingPrices.TYPE ->
+          new ClosingPrices(ListCodec.readList(frame, InstrumentClose::readFrom));
       default -> throw new MalformedDataException("unknown control response type " + type);
     };
   }
@@ -40,7 +43,8 @@ public sealed interface ControlResponse {
       int cancelledOrderCount,
       ShardListing listing,
       ShardControls controls,
-      List<InstrumentBand> bands)
+      List<InstrumentBand> bands,
+      AuctionOverview auctions)
       implements ControlResponse {
     static final int TYPE = 1;
 
@@ -52,6 +56,7 @@ public sealed interface ControlResponse {
       listing.writeTo(frame);
       controls.writeTo(frame);
       ListCodec.writeList(frame, bands, InstrumentBand::writeTo);
+      auctions.writeTo(frame);
     }
   }
 
@@ -66,6 +71,17 @@ public sealed interface ControlResponse {
     public void writeTo(ByteWriter frame) {
       frame.writeByte(TYPE);
       ListCodec.writeList(frame, rejections, ReferenceRejection::writeTo);
+    }
+  }
+
+  /** The closing prices of one day, which a shard keeps from that day's close to its archiving. */
+  record ClosingPrices(List<InstrumentClose> closes) implements ControlResponse {
+    static final int TYPE = 3;
+
+    @Override
+    public void writeTo(ByteWriter frame) {
+      frame.writeByte(TYPE);
+      ListCodec.writeList(frame, closes, InstrumentClose::writeTo);
     }
   }
 

@@ -43,19 +43,20 @@ public record PriceBand(long referencePrice, int basisPoints, boolean followsTra
 
   /** Returns the lowest price of this band around {@code reference}. */
   public long computeLowerPrice(long reference) {
-    return Math.max(Limits.MIN_PRICE, reference - computeDistance(reference));
+    return Math.max(Limits.MIN_PRICE, reference - computeDistance(reference, basisPoints));
   }
 
   /** Returns the highest price of this band around {@code reference}. */
   public long computeUpperPrice(long reference) {
-    return Math.min(Limits.MAX_PRICE, reference + computeDistance(reference));
+    return Math.min(Limits.MAX_PRICE, reference + computeDistance(reference, basisPoints));
   }
 
   public PriceBand withReferencePrice(long value) {
     return new PriceBand(value, basisPoints, followsTrades);
   }
 
-  private long computeDistance(long reference) {
+  /** Returns {@code basisPoints} of {@code reference}, rounded down. */
+  public static long computeDistance(long reference, int basisPoints) {
     return reference * basisPoints / BASIS_POINTS_PER_WHOLE;
   }
 }

@@ -16,7 +16,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Every command is idempotent, because one whose response was lost is sent again. A constructor
  * refuses any value that would make applying the command throw.
  */
-public sealed interface ShardCommand {
+public sealed interface ShardCommand
+    permits AuctionCommand,
+        ShardCommand.SetHalted,
+        ShardCommand.SetFirmControl,
+        ShardCommand.ExtendListing,
+        ShardCommand.ExpireSessions,
+        ShardCommand.ImportRejections,
+        ShardCommand.RevokeTokens,
+        ShardCommand.SetBand {
   /** Writes the type code and the fields. */
   void writeTo(ByteWriter writer);
 
@@ -42,6 +50,11 @@ public sealed interface ShardCommand {
             new RevokeTokens(ListCodec.readList(reader, ByteReader::readLong), reader.readString());
         case ImportRejections.TYPE ->
             new ImportRejections(ListCodec.readList(reader, ReferenceRejection::readFrom));
+        case AuctionCommand.StartAuctions.TYPE -> AuctionCommand.StartAuctions.readFrom(reader);
+        case AuctionCommand.EndAuctions.TYPE -> AuctionCommand.EndAuctions.readFrom(reader);
+        case AuctionCommand.SetRanges.TYPE -> AuctionCommand.SetRanges.readFrom(reader);
+        case AuctionCommand.SetClosed.TYPE -> AuctionCommand.SetClosed.readFrom(reader);
+        case AuctionCommand.RunScheduleStep.TYPE -> AuctionCommand.RunScheduleStep.readFrom(reader);
         default -> throw new MalformedDataException("unknown shard command type " + type);
       };
     } catch (IllegalArgumentException e) {

@@ -15,7 +15,8 @@ import java.util.TreeMap;
  * What the operator's commands have left in force on one shard.
  *
  * @param revision the number of the operator's commands that the shard has applied
- * @param phases by instrument ID, of the instruments that are not {@link TradingPhase#TRADING}
+ * @param phases by instrument ID, of the halted instruments. {@link InstrumentStatus} has all
+ *     phases.
  * @param firmValues indexed by the ordinal of the {@link FirmControl}
  */
 public record ShardControls(

@@ -1,5 +1,6 @@
 package com.rivanne.matching.book;
 
+import com.rivanne.protocol.ClosingPrice;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TradingState;
 import org.jspecify.annotations.Nullable;
@@ -14,4 +15,9 @@ public interface BookObserver {
 
   /** The phase or the price band has changed after level change number {@code sequence}. */
   void onStateChange(long sequence, TradingState state);
+
+  /** The day's opening auction had {@code price}, or a new day has none yet. */
+  void onOpeningPrice(long sequence, long price);
+
+  void onClosingPrice(long sequence, ClosingPrice close);
 }

@@ -35,6 +35,9 @@ public final class OrderBook extends PriceLevels {
   // Null unless this replica leads and the instrument has a subscriber.
   private @Nullable BookObserver observer;
   private boolean collecting;
+  // Copies of the instrument's rules, so that an order reads those only if one applies.
+  private boolean restricted;
+  private boolean hasRanges;
   // Not replicated.
   private long hiddenChangeCount;
   // Indexed by the code of the side.
@@ -82,6 +85,24 @@ public final class OrderBook extends PriceLevels {
 
   public void setObserver(@Nullable BookObserver value) {
     observer = value;
+  }
+
+  /** Returns whether the instrument is in any phase but continuous trading. */
+  public boolean isRestricted() {
+    return restricted;
+  }
+
+  public void setRestricted(boolean value) {
+    restricted = value;
+  }
+
+  /** Returns whether the instrument has volatility ranges. */
+  public boolean hasRanges() {
+    return hasRanges;
+  }
+
+  public void setHasRanges(boolean value) {
+    hasRanges = value;
   }
 
   public boolean isCollecting() {
@@ -143,6 +164,11 @@ public final class OrderBook extends PriceLevels {
     return (request.getPrice() & limitMask) | (marketPrice & ~limitMask);
   }
 
+  /** Returns a limit price at which an incoming order of {@code side} cannot trade. */
+  public static long getUnreachablePrice(Side side) {
+    return side == Side.BUY ? Limits.MIN_PRICE - 1 : Limits.MAX_PRICE + 1;
+  }
+
   /** Returns whether an incoming order would get at least one fill. */
   public boolean canTrade(Side side, long limitPrice) {
     int restingSide = side.getCode() ^ 1;
@@ -190,8 +216,8 @@ public final class OrderBook extends PriceLevels {
   }
 
   /**
-   * Trades the first orders of both sides with each other at {@code price}, for the smaller of their
-   * remainders, and deletes those that it exhausts. Both sides must have an order.
+   * Trades the first orders of both sides with each other at {@code price}, for the smaller of
+   * their remainders, and deletes those that it exhausts. Both sides must have an order.
    *
    * @return the quantity that was filled
    */
@@ -212,7 +238,6 @@ public final class OrderBook extends PriceLevels {
     removeIfFilled(sellOrder);
     return quantity;
   }
-
 
   /** Returns the order that follows {@code order} in priority, or {@link OrderStore#NONE}. */
   public int findNextOrder(int order) {

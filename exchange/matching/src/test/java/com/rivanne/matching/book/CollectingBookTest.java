@@ -1,17 +1,19 @@
 package com.rivanne.matching.book;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.TimeInForce;
-import com.rivanne.protocol.Side;
-import java.util.ArrayList;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.Prices;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class CollectingBookTest {
   private final OrderStore orders = new OrderStore(1);
   private final OrderBook book = new OrderBook(orders, 1);
@@ -33,7 +35,13 @@ class CollectingBookTest {
       volume -= book.matchBestOrders(103, this::recordFill);
     }
 
-    assertThat(fills).containsExactly("1: 3x6 5 left 0/2", "2: 2x6 2 left 8/0", "3: 2x5 8 left 0/13", "4: 1x5 10 left 0/3", "5: 4x5 3 left 7/0");
+    assertThat(fills)
+        .containsExactly(
+            "1: 3x6 5 left 0/2",
+            "2: 2x6 2 left 8/0",
+            "3: 2x5 8 left 0/13",
+            "4: 1x5 10 left 0/3",
+            "5: 4x5 3 left 7/0");
     assertThat(listOrderIds(Side.BUY)).containsExactly(4L);
     assertThat(listOrderIds(Side.SELL)).isEmpty();
     assertThat(book.sumTradableQuantity(Side.SELL, 1)).isEqualTo(7);
@@ -43,9 +51,14 @@ class CollectingBookTest {
   @Test
   void shouldKeepTheTermsOfAuctionOrdersThroughACompaction() {
     book.startCollecting();
-    int[] handles = IntStream.range(0, 200).map(_ -> addOrder(Side.SELL, Prices.NONE, 3, TimeInForce.DAY)).toArray();
+    int[] handles =
+        IntStream.range(0, 200)
+            .map(_ -> addOrder(Side.SELL, Prices.NONE, 3, TimeInForce.DAY))
+            .toArray();
     book.reduceOrder(addOrder(Side.SELL, 50, 9, TimeInForce.AT_CLOSE), 1);
-    IntStream.range(0, 200).filter(index -> index != 70 && index != 150).forEach(index -> book.cancelOrder(handles[index]));
+    IntStream.range(0, 200)
+        .filter(index -> index != 70 && index != 150)
+        .forEach(index -> book.cancelOrder(handles[index]));
 
     assertThat(orders.compactOrders(_ -> book)).isEqualTo(3);
     addOrder(Side.SELL, Prices.NONE, 3, TimeInForce.DAY);
@@ -86,10 +99,21 @@ class CollectingBookTest {
 
   private void recordFill(int buyOrder, int sellOrder, long sequence, long price, long quantity) {
     assertThat(price).isEqualTo(103);
-    fills.add("%d: %dx%d %d left %d/%d".formatted(sequence, orders.getOrderId(buyOrder), orders.getOrderId(sellOrder), quantity, orders.getRemainingQuantity(buyOrder), orders.getRemainingQuantity(sellOrder)));
+    fills.add(
+        "%d: %dx%d %d left %d/%d"
+            .formatted(
+                sequence,
+                orders.getOrderId(buyOrder),
+                orders.getOrderId(sellOrder),
+                quantity,
+                orders.getRemainingQuantity(buyOrder),
+                orders.getRemainingQuantity(sellOrder)));
   }
 
   private List<Long> listOrderIds(Side side) {
-    return IntStream.iterate(book.findBestOrder(side), order -> order != OrderStore.NONE, book::findNextOrder).mapToObj(orders::getOrderId).toList();
+    return IntStream.iterate(
+            book.findBestOrder(side), order -> order != OrderStore.NONE, book::findNextOrder)
+        .mapToObj(orders::getOrderId)
+        .toList();
   }
 }

@@ -1,10 +1,12 @@
 package com.rivanne.node.control;
 
+import com.rivanne.cluster.control.AuctionCommand;
 import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ControlResponse.Refusal;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
 import com.rivanne.replication.Replica;
@@ -78,6 +80,12 @@ public final class CommandProposer {
       replica.confirmRead(
           confirmed ->
               ControlService.sendResponse(requester, confirmed ? readState(request) : NOT_LEADER));
+    } else if (command instanceof AuctionCommand
+        && state.getClusterVersion() < ClusterVersions.V5) {
+      ControlService.sendResponse(
+          requester,
+          new Refusal(
+              "auctions need cluster version 5, but the shard has " + state.getClusterVersion()));
     } else if (commandsByLogIndex.size() + requestersAwaitingFence.size() >= MAX_PENDING_COMMANDS) {
       ControlService.sendResponse(
           requester, new Refusal(MAX_PENDING_COMMANDS + " commands are pending already"));
@@ -101,6 +109,10 @@ public final class CommandProposer {
   }
 
   private ControlResponse readState(ControlRequest request) {
+    if (request.closedDay() != 0) {
+      return new ControlResponse.ClosingPrices(
+          state.getAuctions().getClosingPrices().listCloses(request.closedDay()));
+    }
     return request.rejectionIndex() == ControlRequest.NO_REJECTIONS
         ? state.getCommands().describeState()
         : state.getReferenceRejections().readPage(request.rejectionIndex());

@@ -6,14 +6,19 @@ import com.rivanne.cluster.shard.MarketMessage.PageQuery;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.ReportSink;
 import com.rivanne.matching.ShardState;
+import com.rivanne.matching.auction.Market;
+import com.rivanne.matching.auction.ReferencePrices;
 import com.rivanne.matching.book.LevelVisitor;
 import com.rivanne.matching.book.OrderBook;
+import com.rivanne.protocol.AuctionIndication;
+import com.rivanne.protocol.ClosingPrice;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.MarketEvent.Kind;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
 import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.protocol.wire.Subscribe;
@@ -87,15 +92,54 @@ final class MarketPages {
         return BookPosition.END;
       }
       OrderBook book = state.findBook(instrumentId);
-      position =
-          page.appendBook(
-              instrumentId,
-              book,
-              state.getCommands().getTradingState(instrumentId),
-              state.getHistory().getTimeUs(),
-              position);
+      if (!position.hasStartedBook(instrumentId)) {
+        startSnapshot(page.events, instrumentId, book);
+      }
+      position = page.appendLevels(instrumentId, book, state.getHistory().getTimeUs(), position);
     }
     return position;
+  }
+
+  /** An instrument that is not open yet has no {@code book}, and gets an empty snapshot. */
+  private void startSnapshot(ByteWriter events, int instrumentId, @Nullable OrderBook book) {
+    long sequence = book == null ? 0 : book.getLevelChangeCount();
+    long timeUs = state.getHistory().getTimeUs();
+    MarketEvent.appendTo(
+        events,
+        Kind.SNAPSHOT_START,
+        instrumentId,
+        sequence,
+        Side.BUY,
+        MarketEvent.HAS_TRADE_COUNT,
+        book == null ? 0 : book.getFillCount(),
+        timeUs);
+    Market market = state.findMarket(instrumentId);
+    if (book == null || market == null) {
+      return;
+    }
+    TradingState tradingState = state.getCommands().getTradingState(instrumentId);
+    if (!tradingState.equals(TradingState.UNRESTRICTED)) {
+      MarketEvent.appendState(events, instrumentId, sequence, tradingState, timeUs);
+    }
+    if (tradingState.phase() == TradingPhase.AUCTION) {
+      AuctionIndication indication =
+          state.getAuctions().isUncrossing() ? null : market.computeIndication();
+      if (indication != null) {
+        MarketEvent.appendIndication(events, instrumentId, sequence, indication, timeUs);
+      }
+      if (book.getObserver() instanceof FeedObserver observer) {
+        observer.onSnapshotIndication(indication);
+      }
+    }
+    ReferencePrices prices = market.getPrices();
+    if (prices.getOpeningPrice() != Prices.NONE) {
+      MarketEvent.appendOpeningPrice(
+          events, instrumentId, sequence, prices.getOpeningPrice(), timeUs);
+    }
+    ClosingPrice close = prices.getClosingPrice();
+    if (close != null) {
+      MarketEvent.appendClosingPrice(events, instrumentId, sequence, close, timeUs);
+    }
   }
 
   private long getHeadSequence() {
@@ -123,13 +167,12 @@ final class MarketPages {
 
     @Override
     public void onReport(ExecutionReport fill) {
-      if (fill.isAggressor() && query.instrumentIds().get(fill.getInstrumentId())) {
-        MarketEvent.appendTo(
+      if (fill.isPrimaryFill() && query.instrumentIds().get(fill.getInstrumentId())) {
+        MarketEvent.appendTrade(
             events,
-            Kind.TRADE,
             fill.getInstrumentId(),
             fill.getFillSequence(),
-            fill.getSide(),
+            fill.isAuctionFill() ? null : fill.getSide(),
             fill.getPrice(),
             fill.getQuantity(),
             fill.getTimeUs());
@@ -141,32 +184,10 @@ final class MarketPages {
       return events.getLength() >= maxBytes;
     }
 
-    /**
-     * Appends levels from {@code start} until the page is full, and returns the next position. An
-     * instrument that is not open yet has no {@code book}, and gets an empty snapshot.
-     */
-    BookPosition appendBook(
-        int instrumentId,
-        @Nullable OrderBook book,
-        TradingState tradingState,
-        long timeUs,
-        BookPosition start) {
+    /** Appends levels from {@code start} until the page is full, and returns the next position. */
+    BookPosition appendLevels(
+        int instrumentId, @Nullable OrderBook book, long timeUs, BookPosition start) {
       long sequence = book == null ? 0 : book.getLevelChangeCount();
-      long tradeCount = book == null ? 0 : book.getFillCount();
-      if (!start.hasStartedBook(instrumentId)) {
-        MarketEvent.appendTo(
-            events,
-            Kind.SNAPSHOT_START,
-            instrumentId,
-            sequence,
-            Side.BUY,
-            MarketEvent.HAS_TRADE_COUNT,
-            tradeCount,
-            timeUs);
-        if (!tradingState.equals(TradingState.UNRESTRICTED)) {
-          MarketEvent.appendState(events, instrumentId, sequence, tradingState, timeUs);
-        }
-      }
       for (Side side : EnumSet.range(start.side(), Side.SELL)) {
         LevelVisitor visitor =
             (price, quantity) -> {
@@ -183,7 +204,7 @@ final class MarketPages {
               return !isFull();
             };
         long afterPrice = side == start.side() ? start.afterPrice() : Prices.NONE;
-        if (book != null && !book.visitLevels(side, afterPrice, visitor)) {
+        if (book != null && !book.isCollecting() && !book.visitLevels(side, afterPrice, visitor)) {
           return new BookPosition(instrumentId, side, lastPrice);
         }
       }

@@ -3,12 +3,9 @@ package com.rivanne.node.marketdata;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
-import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.ShardState;
 import com.rivanne.matching.book.BookObserver;
 import com.rivanne.matching.book.OrderBook;
-import com.rivanne.protocol.MarketEvent;
-import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TradingState;
 import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.replication.Replica;
@@ -18,6 +15,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Streams a leader's trades and level changes to the gateway links that select them. It observes
@@ -32,7 +30,10 @@ public final class MarketPublisher {
   private final MarketPages pages;
   private final Map<Connection, Feed> feedsByLink = new LinkedHashMap<>();
   private final List<Feed> unflushedFeeds = new ArrayList<>();
+  // By instrument ID.
+  private final Map<Integer, FeedObserver> observers = new TreeMap<>();
   private long announcedEpoch;
+  private long indicatedEpoch;
   private final BitSet unopenedInstrumentIds = new BitSet();
 
   /** {@code frameBytes} is the size at which a frame of a feed or a page ends. */
@@ -69,6 +70,10 @@ public final class MarketPublisher {
     }
     observeOpenedBooks();
     long openEpoch = state.getEpochs().getOpenEpoch();
+    if (openEpoch != indicatedEpoch && !state.getAuctions().isUncrossing()) {
+      observers.values().forEach(FeedObserver::publishIndication);
+      indicatedEpoch = openEpoch;
+    }
     (openEpoch == announcedEpoch ? unflushedFeeds : feedsByLink.values()).forEach(Feed::sendFrame);
     unflushedFeeds.clear();
     announcedEpoch = openEpoch;
@@ -110,48 +115,14 @@ public final class MarketPublisher {
             .toArray(Feed[]::new);
     unopenedInstrumentIds.set(instrumentId, book == null && feeds.length > 0);
     if (book != null) {
-      book.setObserver(
-          feeds.length == 0 ? null : new FeedObserver(instrumentId, feeds, state.getHistory()));
+      FeedObserver observer =
+          feeds.length == 0 ? null : new FeedObserver(state, instrumentId, feeds);
+      observers.compute(instrumentId, (_, _) -> observer);
+      book.setObserver(observer);
     }
   }
 
-  private record FeedObserver(int instrumentId, Feed[] feeds, ShardHistory history)
-      implements BookObserver {
-    @Override
-    public void onLevelChange(long sequence, Side side, long price, long quantity) {
-      appendEvent(MarketEvent.Kind.LEVEL, sequence, side, price, quantity);
-    }
-
-    @Override
-    public void onTrade(long fillSequence, Side aggressorSide, long price, long quantity) {
-      appendEvent(MarketEvent.Kind.TRADE, fillSequence, aggressorSide, price, quantity);
-    }
-
-    @Override
-    public void onStateChange(long sequence, TradingState tradingState) {
-      for (Feed feed : feeds) {
-        MarketEvent.appendState(
-            feed.prepareAppend(), instrumentId, sequence, tradingState, history.getTimeUs());
-      }
-    }
-
-    private void appendEvent(
-        MarketEvent.Kind kind, long sequence, Side side, long price, long quantity) {
-      for (Feed feed : feeds) {
-        MarketEvent.appendTo(
-            feed.prepareAppend(),
-            kind,
-            instrumentId,
-            sequence,
-            side,
-            price,
-            quantity,
-            history.getTimeUs());
-      }
-    }
-  }
-
-  private final class Feed {
+  private final class Feed implements FeedObserver.EventSink {
     private final Connection link;
     private final ByteWriter events = new ByteWriter();
     private BitSet instrumentIds = new BitSet();
@@ -165,7 +136,8 @@ public final class MarketPublisher {
      * A full frame is sent before an event and not after it, because a trade is published before
      * the history numbers it, and a frame's sequence must cover the frame's trades.
      */
-    ByteWriter prepareAppend() {
+    @Override
+    public ByteWriter prepareAppend() {
       if (events.isEmpty()) {
         unflushedFeeds.add(this);
       } else if (events.getLength() >= frameBytes) {

@@ -49,7 +49,13 @@ public final class ControlClient {
 
   /** Returns a page that reflects every command that was completed before this call. */
   CompletableFuture<RejectionPage> readRejections(int firstIndex) {
-    return sendRequest(new ControlRequest(shard, 0, firstIndex, null), RejectionPage.class);
+    return sendRequest(ControlRequest.createRejectionRead(shard, firstIndex), RejectionPage.class);
+  }
+
+  /** Reads the closing prices of a day that is closed and not archived. */
+  public CompletableFuture<ControlResponse.ClosingPrices> readClosingPrices(int day) {
+    return sendRequest(
+        ControlRequest.createClosingPriceRead(shard, day), ControlResponse.ClosingPrices.class);
   }
 
   private CompletableFuture<Outcome> submitFrom(long revision, ShardCommand command) {

@@ -88,15 +88,16 @@ public final class ControlChecker {
           report);
     } else if (cause == CancelCause.PRICE_BAND) {
       checkRule(
-          report.price() == Prices.NONE
-              && history.getRestrictions().stream()
-                  .anyMatch(
-                      band ->
-                          band.reason() == Reason.PRICE_BAND
-                              && band.scope().test(report.getKey(), report.quantity())
-                              && band.possible().startTimeNs() <= getLatestTimeNs(report)
-                              && band.possible().endTimeNs() >= getEarliestTimeNs(report)),
-          "a band cancels only a market order, and only while it is in force",
+          history.getRestrictions().stream()
+              .anyMatch(
+                  band ->
+                      band.reason() == Reason.PRICE_BAND
+                          && band.scope().test(report.getKey(), report.quantity())
+                          && (report.price() == Prices.NONE
+                              || !band.permitsPrice().test(report.price()))
+                          && band.possible().startTimeNs() <= getLatestTimeNs(report)
+                          && band.possible().endTimeNs() >= getEarliestTimeNs(report)),
+          "a band cancels only a market order or one outside it, and only while it is in force",
           report);
     } else if (cause == CancelCause.MASS_CANCEL || cause == CancelCause.FIRM_BLOCKED) {
       checkRule(
@@ -162,10 +163,11 @@ public final class ControlChecker {
       return;
     }
     for (Report order : index.getConfirmations().values()) {
-
       boolean isExempt =
-          restriction.reason() == Reason.FIRM_VALUE_LIMIT
-              && findHighestPrice(order) * order.quantity() <= restriction.maxValue();
+          restriction.reason() == Reason.INSTRUMENT_HALTED
+              ? isReduction(order)
+              : restriction.reason() == Reason.FIRM_VALUE_LIMIT
+                  && findHighestPrice(order) * order.quantity() <= restriction.maxValue();
       checkRule(
           isExempt
               || !restriction.scope().test(order.getKey(), order.quantity())
@@ -175,6 +177,20 @@ public final class ControlChecker {
           restriction,
           order);
     }
+  }
+
+  /** Returns whether a replace keeps the price of its order and does not raise the quantity. */
+  private boolean isReduction(Report confirmation) {
+    return index.getReports(confirmation.orderId()).stream()
+        .filter(
+            report -> report.kind() == ReportKind.ACCEPTED || report.kind() == ReportKind.REPLACED)
+        .takeWhile(report -> !report.equals(confirmation))
+        .reduce((_, later) -> later)
+        .filter(
+            previous ->
+                previous.price() == confirmation.price()
+                    && previous.quantity() >= confirmation.quantity())
+        .isPresent();
   }
 
   /** Returns the highest of a request's limit and the prices of its fills as the aggressor. */

@@ -1,0 +1,97 @@
+package com.rivanne.matching;
+
+import com.rivanne.matching.book.OrderBook;
+import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a new order or a replace against its instrument's phase and band, and its firm's controls.
+ * Owned by the shard's event loop.
+ */
+final class OrderControls {
+  private final Markets markets;
+  private final OrderStore orders;
+  private final MatchPreview preview;
+  private final RiskChecker riskChecker;
+  private final OrderCanceller canceller;
+  private boolean hasAuctionRules;
+
+  OrderControls(
+      Markets markets, MatchPreview preview, RiskChecker riskChecker, OrderCanceller canceller) {
+    this.markets = markets;
+    orders = markets.getOrders();
+    this.preview = preview;
+    this.riskChecker = riskChecker;
+    this.canceller = canceller;
+  }
+
+  void setRules(ShardRules rules) {
+    hasAuctionRules = rules.hasAuctions();
+  }
+
+  /**
+   * Starts the preview of {@code request}, whose terms are valid, and returns the reason to reject
+   * it or {@link Reason#NONE}. May cancel orders outside the band, and may be repeated.
+   *
+   * @param band null if the instrument has none, or is in an auction
+   */
+  Reason checkOrder(OrderRequest request, OrderBook book, @Nullable BandGuard band) {
+    if (riskChecker.isBlocked(request.getFirm())) {
+      return Reason.FIRM_BLOCKED;
+    }
+    if (book.isRestricted() || request.isAuctionOnly()) {
+      Reason reason = checkPhase(request);
+      if (reason != Reason.NONE) {
+        return reason;
+      }
+    }
+    if (band != null && hasAuctionRules) {
+      cancelStaleOrders(request, book, band);
+    }
+    preview.startRequest(request, book, band);
+    Reason reason = riskChecker.checkOrder(request, book);
+    return band != null
+            && reason == Reason.NONE
+            && band.rejectsOrder(request)
+            && !isReduction(request)
+        ? Reason.PRICE_BAND
+        : reason;
+  }
+
+  private Reason checkPhase(OrderRequest request) {
+    if (isReduction(request)) {
+      return Reason.NONE;
+    }
+    Reason reason = markets.getMarket(request.getInstrumentId()).checkOrder(request);
+    int order = findReplacedOrder(request);
+    return reason == Reason.NONE && order != OrderStore.NONE && orders.isAuctionOnly(order)
+        ? Reason.NOT_ALLOWED_IN_PHASE
+        : reason;
+  }
+
+  /** Returns whether {@code request} keeps a day order's price, and does not raise its quantity. */
+  private boolean isReduction(OrderRequest request) {
+    int order = findReplacedOrder(request);
+    return hasAuctionRules
+        && order != OrderStore.NONE
+        && !orders.isAuctionOnly(order)
+        && request.getSide() == orders.getSide(order)
+        && request.getPrice() == orders.getPrice(order)
+        && request.getQuantity() <= orders.getQuantity(order);
+  }
+
+  private int findReplacedOrder(OrderRequest request) {
+    return request.hasOriginalId() ? markets.findOriginalOrder(request) : OrderStore.NONE;
+  }
+
+  /** Cancels the orders that {@code request} reaches and that a moved band has left outside. */
+  private void cancelStaleOrders(OrderRequest request, OrderBook book, BandGuard band) {
+    while (band.reachesStaleOrder(request)) {
+      canceller.cancelUnsolicited(
+          book.findBestOrder(request.getSide().getOpposite()), CancelCause.PRICE_BAND);
+    }
+  }
+}

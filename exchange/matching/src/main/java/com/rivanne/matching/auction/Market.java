@@ -1,0 +1,254 @@
+package com.rivanne.matching.auction;
+
+import com.rivanne.cluster.control.AuctionId;
+import com.rivanne.cluster.control.InstrumentStatus;
+import com.rivanne.cluster.control.PriceBand;
+import com.rivanne.cluster.control.VolatilityRanges;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.matching.book.OrderBook;
+import com.rivanne.protocol.AuctionIndication;
+import com.rivanne.protocol.AuctionType;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
+import com.rivanne.protocol.TradingPhase;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instrument's phase, running auction, prices and volatility ranges. A halt covers the phase
+ * and leaves it as it is, so a crossed book resumes in its auction. Owned by the shard's event
+ * loop.
+ */
+public final class Market {
+  /** The end of an auction that waits for a command. */
+  static final long NO_END = Long.MAX_VALUE;
+
+  private final int instrumentId;
+  private final OrderBook book;
+  private final ReferencePrices prices;
+  // The shard's controls store it.
+  private boolean halted;
+  private boolean closed;
+  private @Nullable VolatilityRanges ranges;
+  // Null unless the book is collecting.
+  private @Nullable AuctionType auctionType;
+  private long auctionCount;
+  // A time of the AuctionClock.
+  private long endTime = NO_END;
+  private boolean extensible;
+  // Not replicated. It only saves a scan of the book.
+  private boolean mayHaveAuctionOnlyOrders;
+
+  public Market(int instrumentId, OrderBook book) {
+    this.instrumentId = instrumentId;
+    this.book = book;
+    prices = new ReferencePrices(book);
+  }
+
+  public int getInstrumentId() {
+    return instrumentId;
+  }
+
+  public ReferencePrices getPrices() {
+    return prices;
+  }
+
+  public TradingPhase getPhase() {
+    if (halted) {
+      return TradingPhase.HALTED;
+    }
+    if (auctionType != null) {
+      return TradingPhase.AUCTION;
+    }
+    return closed ? TradingPhase.CLOSED : TradingPhase.TRADING;
+  }
+
+  /** Returns the type of the running auction, which may be halted, or null. */
+  public @Nullable AuctionType getAuctionType() {
+    return auctionType;
+  }
+
+  public void setHalted(boolean value) {
+    halted = value;
+    updateRestriction();
+  }
+
+  /** Returns why the phase rejects a new order or a replace, or {@link Reason#NONE}. */
+  public Reason checkOrder(OrderRequest request) {
+    Reason reason = getPhase().getOrderRejection();
+    boolean allowed =
+        allowsTimeInForce(request.getTimeInForce())
+            && !(auctionType != null && request.isPostOnly());
+    return reason != Reason.NONE || allowed ? reason : Reason.NOT_ALLOWED_IN_PHASE;
+  }
+
+  /** Rests an order that is not a limit order for the day in the running auction. */
+  public int addAuctionOnlyOrder(long orderId, OrderRequest terms, long remainingQuantity) {
+    mayHaveAuctionOnlyOrders |= terms.getOrderType() == OrderType.LIMIT;
+    return book.addAuctionOrder(orderId, terms, remainingQuantity);
+  }
+
+  /**
+   * Returns the worst price, not beyond {@code limitPrice}, to which an incoming order may trade
+   * without a fill outside a volatility range.
+   */
+  public long restrictLimitPrice(Side side, long limitPrice) {
+    VolatilityRanges terms = Objects.requireNonNull(ranges);
+    long lowerPrice = Limits.MIN_PRICE;
+    long upperPrice = Limits.MAX_PRICE;
+    long referencePrice = prices.getReferencePrice();
+    if (referencePrice != Prices.NONE) {
+      long distance = PriceBand.computeDistance(referencePrice, terms.dynamicBasisPoints());
+      lowerPrice = referencePrice - distance;
+      upperPrice = referencePrice + distance;
+    }
+    long staticPrice = prices.getStaticPrice();
+    if (staticPrice != Prices.NONE && terms.staticBasisPoints() != 0) {
+      long distance = PriceBand.computeDistance(staticPrice, terms.staticBasisPoints());
+      lowerPrice = Math.max(lowerPrice, staticPrice - distance);
+      upperPrice = Math.min(upperPrice, staticPrice + distance);
+    }
+    long bestPrice = book.getBestPrice(side.getOpposite());
+    if (bestPrice < lowerPrice || bestPrice > upperPrice) {
+      return OrderBook.getUnreachablePrice(side);
+    }
+    return side == Side.BUY ? Math.min(limitPrice, upperPrice) : Math.max(limitPrice, lowerPrice);
+  }
+
+  /** Returns what the running auction would do if it ended now. */
+  public AuctionIndication computeIndication() {
+    return AuctionPricer.computeIndication(book, prices.getReferencePrice());
+  }
+
+  OrderBook getBook() {
+    return book;
+  }
+
+  @Nullable VolatilityRanges getRanges() {
+    return ranges;
+  }
+
+  void setRanges(@Nullable VolatilityRanges value) {
+    ranges = value;
+    book.setHasRanges(value != null);
+  }
+
+  void setClosed(boolean value) {
+    closed = value;
+    if (value) {
+      prices.publishClosingPrice();
+    }
+    updateRestriction();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  boolean allowsTimeInForce(TimeInForce timeInForce) {
+    return switch (timeInForce) {
+      case DAY -> true;
+      case IOC, FOK -> auctionType == null;
+      case AT_OPEN -> auctionType == AuctionType.OPENING;
+      case AT_CLOSE -> auctionType == AuctionType.CLOSING;
+    };
+  }
+
+  /** Returns false only if no limit order is {@code at_open} or {@code at_close}. */
+  boolean mayHaveAuctionOnlyOrders() {
+    return mayHaveAuctionOnlyOrders;
+  }
+
+  long getAuctionCount() {
+    return auctionCount;
+  }
+
+  long getEndTime() {
+    return endTime;
+  }
+
+  boolean isExtensible() {
+    return extensible;
+  }
+
+  void setEnd(long time, boolean mayExtend) {
+    endTime = time;
+    extensible = mayExtend;
+  }
+
+  /** Starts the next auction, with the orders of any running one. */
+  void startAuction(AuctionType type) {
+    if (auctionType == null) {
+      book.startCollecting();
+    }
+    auctionType = type;
+    auctionCount++;
+    setEnd(NO_END, false);
+    setClosed(false);
+  }
+
+  /** Call once the book is uncrossed and has only limit orders for the day. */
+  void finishAuction() {
+    book.stopCollecting();
+    boolean closing = auctionType == AuctionType.CLOSING;
+    auctionType = null;
+    mayHaveAuctionOnlyOrders = false;
+    setEnd(NO_END, false);
+    setClosed(closing);
+  }
+
+  InstrumentStatus describeStatus() {
+    return new InstrumentStatus(
+        instrumentId,
+        getPhase(),
+        auctionType == null
+            ? null
+            : new InstrumentStatus.Auction(
+                new AuctionId(instrumentId, auctionCount),
+                auctionType,
+                endTime != NO_END,
+                computeIndication()),
+        prices.getReferencePrice(),
+        prices.getStaticPrice(),
+        ranges,
+        prices.getOpeningPrice(),
+        prices.getClosingPrice());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeBoolean(closed);
+    VolatilityRanges.writeNullable(writer, ranges);
+    writer.writeVarLong(auctionCount);
+    writer.writeBoolean(auctionType != null);
+    if (auctionType != null) {
+      writer.writeByte(auctionType.getCode());
+      writer.writeVarLong(endTime);
+      writer.writeBoolean(extensible);
+    }
+    prices.writeTo(writer);
+  }
+
+  void restoreState(ByteReader reader) {
+    closed = reader.readBoolean();
+    setRanges(VolatilityRanges.readNullable(reader));
+    auctionCount = reader.readVarLong();
+    if (reader.readBoolean()) {
+      auctionType = reader.readEnum(AuctionType.values());
+      setEnd(reader.readVarLong(), reader.readBoolean());
+      book.restoreCollecting(true);
+      mayHaveAuctionOnlyOrders = true;
+    }
+    prices.restoreState(reader);
+    updateRestriction();
+  }
+
+  private void updateRestriction() {
+    book.setRestricted(getPhase() != TradingPhase.TRADING);
+  }
+}

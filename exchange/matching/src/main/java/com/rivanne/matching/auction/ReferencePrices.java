@@ -1,0 +1,137 @@
+package com.rivanne.matching.auction;
+
+import com.rivanne.cluster.control.ClosingPriceCodec;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.matching.book.BookObserver;
+import com.rivanne.matching.book.OrderBook;
+import com.rivanne.protocol.AuctionType;
+import com.rivanne.protocol.ClosingPrice;
+import com.rivanne.protocol.ClosingPriceSource;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.Prices;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reference, opening and closing prices of one instrument, each on a tick or {@link
+ * Prices#NONE}. Trades do not update it: the book's fill count shows whether its last price is more
+ * recent. Owned by the shard's event loop.
+ */
+public final class ReferencePrices {
+  private final OrderBook book;
+  // The latest auction price, close or operator's value, and the book's fill count at that time.
+  private long staticPrice = Prices.NONE;
+  private long staticFillCount;
+  private long openingPrice = Prices.NONE;
+  private long closingAuctionPrice = Prices.NONE;
+  private long previousClosePrice = Prices.NONE;
+  private long dayStartFillCount;
+  private @Nullable ClosingPrice publishedClose;
+
+  ReferencePrices(OrderBook book) {
+    this.book = book;
+  }
+
+  /** Returns the latest of the last trade, the previous close and the operator's value. */
+  public long getReferencePrice() {
+    return book.getFillCount() > staticFillCount ? book.getLastPrice() : staticPrice;
+  }
+
+  long getStaticPrice() {
+    return staticPrice;
+  }
+
+  public long getOpeningPrice() {
+    return openingPrice;
+  }
+
+  /** Returns the price of the instrument's latest close, which may be of an earlier day. */
+  public @Nullable ClosingPrice getClosingPrice() {
+    return publishedClose;
+  }
+
+  /** Sets both references to the valid price nearest to {@code price}, unless that is absent. */
+  void setReferences(long price) {
+    if (price != Prices.NONE) {
+      long tickSize = book.getTickSize();
+      long tickCount = (2 * price + tickSize) / (2 * tickSize);
+      staticPrice = Math.max(1, Math.min(tickCount, Limits.MAX_PRICE / tickSize)) * tickSize;
+      staticFillCount = book.getFillCount();
+    }
+  }
+
+  void applyAuctionPrice(AuctionType type, long price) {
+    setReferences(price);
+    if (type == AuctionType.CLOSING) {
+      closingAuctionPrice = price;
+    } else if (type == AuctionType.OPENING && openingPrice == Prices.NONE) {
+      setOpeningPrice(price);
+    }
+  }
+
+  void publishClosingPrice() {
+    ClosingPrice close = computeClosingPrice();
+    if (close != null && !close.equals(publishedClose)) {
+      publishedClose = close;
+      BookObserver observer = book.getObserver();
+      if (observer != null) {
+        observer.onClosingPrice(book.getLevelChangeCount(), close);
+      }
+    }
+  }
+
+  /** Returns the day's final closing price, which becomes the reference, or null if it has none. */
+  @Nullable ClosingPrice closeDay() {
+    publishClosingPrice();
+    if (publishedClose != null) {
+      previousClosePrice = publishedClose.price();
+      setReferences(previousClosePrice);
+    }
+    if (openingPrice != Prices.NONE) {
+      setOpeningPrice(Prices.NONE);
+    }
+    closingAuctionPrice = Prices.NONE;
+    dayStartFillCount = book.getFillCount();
+    return publishedClose;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(staticPrice);
+    writer.writeVarLong(staticFillCount);
+    writer.writeVarLong(openingPrice);
+    writer.writeVarLong(closingAuctionPrice);
+    writer.writeVarLong(previousClosePrice);
+    writer.writeVarLong(dayStartFillCount);
+    ClosingPriceCodec.writeNullable(writer, publishedClose);
+  }
+
+  void restoreState(ByteReader reader) {
+    staticPrice = reader.readVarLong();
+    staticFillCount = reader.readVarLong();
+    openingPrice = reader.readVarLong();
+    closingAuctionPrice = reader.readVarLong();
+    previousClosePrice = reader.readVarLong();
+    dayStartFillCount = reader.readVarLong();
+    publishedClose = ClosingPriceCodec.readNullable(reader);
+  }
+
+  private @Nullable ClosingPrice computeClosingPrice() {
+    if (closingAuctionPrice != Prices.NONE) {
+      return new ClosingPrice(closingAuctionPrice, ClosingPriceSource.AUCTION);
+    }
+    if (book.getFillCount() > dayStartFillCount && book.getLastPrice() != Prices.NONE) {
+      return new ClosingPrice(book.getLastPrice(), ClosingPriceSource.LAST_TRADE);
+    }
+    return previousClosePrice == Prices.NONE
+        ? null
+        : new ClosingPrice(previousClosePrice, ClosingPriceSource.PREVIOUS_CLOSE);
+  }
+
+  private void setOpeningPrice(long price) {
+    openingPrice = price;
+    BookObserver observer = book.getObserver();
+    if (observer != null) {
+      observer.onOpeningPrice(book.getLevelChangeCount(), price);
+    }
+  }
+}
