@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * Builds a leader's entries of requests, each request with the verdict of duplicate detection. No
  * other entry of requests may be applied from its first request on, and its own must be applied in
  * order. Owned by the shard's event loop, and discarded when the shard leaves it.
+ *
+ * <p>A batch has too few requests for their cache misses to overlap, so a window can span several:
+ * call {@link #clearWindow}, {@link #readRecords} for each batch, {@link #startWindow}, and {@link
+ * #addWindowRecords} for each batch. No shard of the loop may apply an entry in between.
  */
 public final class EntryBuilder {
   private final ShardHistory history;
@@ -28,7 +32,7 @@ public final class EntryBuilder {
   private final RequestRowWriter rows;
   private final ByteWriter takenEntry = new ByteWriter();
   private final ShardComponents shard;
-  private int windowEndOffset;
+  private final PrefetchedRequests nonePrefetched = new PrefetchedRequests();
   private int recordByteCount;
 
   EntryBuilder(
@@ -56,68 +60,105 @@ public final class EntryBuilder {
   }
 
   /**
-   * Adds records up to the first that has to wait for a search or for an entry to be applied, and
-   * leaves {@code batch} at that one. One call adds at most {@link RecordWindow#CAPACITY}.
-   *
-   * @param recordCount the number of records that remain in {@code batch}
-   * @param prefetched the first of these records, as far as they have been prefetched
-   * @return the number of added records
-   * @throws MalformedDataException without adding any; in the log, a record that cannot be decoded
-   *     would stop every replica
+   * Adds one window of the records of {@code batch} as {@link #addWindowRecords} does, and leaves
+   * {@code batch} after the last added one. See {@link #readRecords}.
    */
   public int addRecords(ByteReader batch, int recordCount, PrefetchedRequests prefetched) {
-    return addRecords(batch, recordCount, prefetched, null, null);
+    clearWindow();
+    int readCount = readRecords(batch, recordCount, recordCount);
+    startWindow(prefetched.getCount());
+    int addedCount = addWindowRecords(0, readCount, prefetched, null, null);
+    if (addedCount < readCount) {
+      batch.setPosition(window.getOffset(addedCount));
+    }
+    return addedCount;
+  }
+
+  public void clearWindow() {
+    window.truncate(0);
+  }
+
+  /** Returns the number of records in the window. */
+  public int getWindowCount() {
+    return window.getCount();
   }
 
   /**
-   * As above, but passes the records that have to wait to {@code holder}, and continues. The result
-   * includes those, and the ones that {@code filter} has skipped.
+   * Appends up to {@code maxCount} records to the window, as far as {@link RecordWindow#CAPACITY}
+   * allows, and returns their number.
    *
-   * @param prefetched must be empty if there is a {@code holder}
+   * @param recordCount the number of records that remain in {@code batch}
+   * @throws MalformedDataException without appending any; in the log, a record that cannot be
+   *     decoded would stop every replica
    */
-  public int addRecords(
-      ByteReader batch,
-      int recordCount,
-      PrefetchedRequests prefetched,
-      @Nullable RequestFilter filter,
-      @Nullable StreamHolder holder) {
+  public int readRecords(ByteReader batch, int recordCount, int maxCount) {
+    int firstIndex = window.getCount();
+    window.appendRecords(batch, maxCount);
+    int readCount = window.getCount() - firstIndex;
+    if (batch.hasRemaining() ? readCount >= recordCount : readCount != recordCount) {
+      window.truncate(firstIndex);
+      throw new MalformedDataException(
+          "batch has %d records and %d more bytes, expected %d records"
+              .formatted(readCount, batch.getRemaining(), recordCount));
+    }
+    return readCount;
+  }
+
+  /** Prepares the lookups of the window, whose first {@code prefetchedCount} are prefetched. */
+  public void startWindow(int prefetchedCount) {
     if (shard.getRules().hasVerdictReferences()) {
       verdicts.enableReferences();
     }
-    readWindow(batch, prefetched.getCount());
-    int windowCount = window.getCount();
-    if (batch.hasRemaining() ? windowCount >= recordCount : windowCount != recordCount) {
-      throw new MalformedDataException(
-          "batch has %d records and %d more bytes, expected %d records"
-              .formatted(windowCount, batch.getRemaining(), recordCount));
+    rows.preloadAliases(window.getRecords(), window.getCount());
+    verdicts.startWindow(window.getRequests(), window.getCount());
+    if (prefetchedCount < window.getCount()) {
+      bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
     }
-    for (int index = 0; index < windowCount; index++) {
+  }
+
+  /**
+   * Adds {@code count} records of the window, up to the first that has to wait for a search or for
+   * an entry to be applied. With a {@code holder}, passes such a record to it and continues. The
+   * indexes that {@code filter} and {@code holder} get count from {@code firstIndex}.
+   *
+   * @param prefetched the first of these records, as far as they have been prefetched; must be null
+   *     if there is a {@code holder}
+   * @return the number of records that were added, held or skipped by {@code filter}
+   */
+  public int addWindowRecords(
+      int firstIndex,
+      int count,
+      @Nullable PrefetchedRequests prefetched,
+      @Nullable RequestFilter filter,
+      @Nullable StreamHolder holder) {
+    PrefetchedRequests prefetches = prefetched == null ? nonePrefetched : prefetched;
+    for (int index = firstIndex; index < firstIndex + count; index++) {
       RequestRecord record = window.getRecord(index);
       OrderRequest request = record.getRequest();
       Decision decision = Decision.LOG;
       if (holder != null && holder.isHeld(record.getStreamId())) {
         decision = Decision.HOLD;
       } else if (filter != null) {
-        decision = filter.filterRequest(index, request, verdicts.isOwnIdInFlight(index));
+        decision =
+            filter.filterRequest(index - firstIndex, request, verdicts.isOwnIdInFlight(index));
       }
-      if (decision == Decision.LOG && verdicts.addRequest(index, request, prefetched)) {
+      if (decision == Decision.LOG && verdicts.addRequest(index, request, prefetches)) {
         rows.addRecord(record);
-        recordByteCount += getEndOffset(index) - window.getOffset(index);
+        recordByteCount += window.getEndOffset(index) - window.getOffset(index);
       } else if (decision == Decision.SKIP) {
-        verdicts.skipRequest(index, prefetched);
+        verdicts.skipRequest(index, prefetches);
       } else if (decision != Decision.WAIT && holder != null) {
-        holder.holdRecord(index, record);
+        holder.holdRecord(index - firstIndex, record);
       } else {
-        batch.setPosition(window.getOffset(index));
-        return index;
+        return index - firstIndex;
       }
     }
-    return windowCount;
+    return count;
   }
 
-  /** Returns the position after one of the records that {@link #addRecords} has just added. */
+  /** Returns the position in its batch after a record of the window. */
   public int getEndOffset(int index) {
-    return index + 1 < window.getCount() ? window.getOffset(index + 1) : windowEndOffset;
+    return window.getEndOffset(index);
   }
 
   /**
@@ -126,7 +167,8 @@ public final class EntryBuilder {
    */
   public void prefetchRecords(ByteReader batch, PrefetchedRequests prefetched, int maxCount) {
     while (batch.hasRemaining() && verdicts.canPrefetch() && prefetched.getCount() < maxCount) {
-      readWindow(batch, 0);
+      window.readRecords(batch);
+      startWindow(0);
       for (int index = 0; index < window.getCount(); index++) {
         OrderRequest request = window.getRequests()[index];
         verdicts.prefetchRequest(index, request, prefetched);
@@ -159,16 +201,6 @@ public final class EntryBuilder {
   /** Notes that the oldest result of {@link #takeEntry} has been applied. */
   public void onEntryApplied() {
     verdicts.onEntryApplied(history.getTimeUs());
-  }
-
-  private void readWindow(ByteReader batch, int prefetchedCount) {
-    window.readRecords(batch);
-    windowEndOffset = batch.getPosition();
-    rows.preloadAliases(window.getRecords(), window.getCount());
-    verdicts.startWindow(window.getRequests(), window.getCount());
-    if (prefetchedCount < window.getCount()) {
-      bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
-    }
   }
 
   private boolean isOriginalLive(OrderRequest request) {

@@ -19,6 +19,7 @@ public final class RecordWindow {
   private final RequestRecord[] records = new RequestRecord[CAPACITY];
   private final OrderRequest[] requests = new OrderRequest[CAPACITY];
   private final int[] offsets = new int[CAPACITY];
+  private final int[] endOffsets = new int[CAPACITY];
   private final RequestRowReader rows = new RequestRowReader();
   private int count;
 
@@ -29,13 +30,26 @@ public final class RecordWindow {
 
   /** Replaces the content by the next records of {@code entry}; returns false if there are none. */
   boolean readRecords(ByteReader entry) {
-    int index = 0;
-    while (index < CAPACITY && entry.hasRemaining()) {
-      offsets[index] = entry.getPosition();
-      records[index++].readFrom(entry);
+    count = 0;
+    appendRecords(entry, CAPACITY);
+    return count > 0;
+  }
+
+  /** Adds up to {@code maxCount} records of {@code batch}, as far as they fit. */
+  void appendRecords(ByteReader batch, int maxCount) {
+    int endIndex = count + Math.min(maxCount, CAPACITY - count);
+    int index = count;
+    for (; index < endIndex && batch.hasRemaining(); index++) {
+      offsets[index] = batch.getPosition();
+      records[index].readFrom(batch);
+      endOffsets[index] = batch.getPosition();
     }
     count = index;
-    return count > 0;
+  }
+
+  /** Keeps only the first {@code newCount} records. */
+  void truncate(int newCount) {
+    count = newCount;
   }
 
   /** Call before {@link #readRows} for an entry. */
@@ -62,9 +76,13 @@ public final class RecordWindow {
     return records;
   }
 
-  /** Returns the position in the entry at which a record starts. */
+  /** Returns the position in its entry or batch at which a record starts. */
   int getOffset(int index) {
     return offsets[index];
+  }
+
+  int getEndOffset(int index) {
+    return endOffsets[index];
   }
 
   /** Returns an array whose first {@link #getCount} elements are valid. */

@@ -17,7 +17,7 @@ public interface RequestFilter {
   }
 
   /**
-   * Decides about the request at {@code index} of a window.
+   * Decides about the request at {@code index} of the records being added.
    *
    * @param idInFlight whether an earlier request that is not applied yet may use its ID
    */

@@ -9,6 +9,6 @@ import com.rivanne.cluster.shard.RequestRecord;
 public interface StreamHolder {
   boolean isHeld(long streamId);
 
-  /** Takes a copy of {@code record}, which is at {@code index} of the current window. */
+  /** Takes a copy of {@code record}, which is at {@code index} of the records being added. */
   void holdRecord(int index, RequestRecord record);
 }

@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.EntryBuilder;
+import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardState;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.EventLoop;
@@ -25,6 +26,8 @@ final class BatchAdmission {
   private final ArrayDeque<RecordQueue> readyQueues = new ArrayDeque<>();
   private final ArrayDeque<RecordQueue> blockedQueues = new ArrayDeque<>();
   private final AdmissionWindow window = new AdmissionWindow(blockedQueues::add);
+  // This many of the first ready queues have records in the builder's window.
+  private int windowQueueCount;
   private int queuedRequestCount;
   private int queuedByteCount;
   private boolean unblockDue;
@@ -86,6 +89,7 @@ final class BatchAdmission {
     if (channel.getRecords().isEmpty() && channel.getHeldStreams().isEmpty()) {
       return;
     }
+    windowQueueCount = 0;
     readyQueues.removeIf(queue -> queue.getChannel() == channel);
     blockedQueues.removeIf(queue -> queue.getChannel() == channel);
     dropRecords(channel.getRecords());
@@ -118,7 +122,11 @@ final class BatchAdmission {
     }
     while (!readyQueues.isEmpty()
         && (space == Space.EXHAUSTED || (!paused && builder.getLength() < targetBytes))) {
-      serveQueue(readyQueues.removeFirst(), space);
+      readWindow(targetBytes);
+      while (windowQueueCount > 0) {
+        windowQueueCount--;
+        serveQueue(readyQueues.removeFirst(), space);
+      }
     }
     // A prefetch decodes requests a second time, so for rare searches it pays only if the entry has
     // room.
@@ -132,12 +140,46 @@ final class BatchAdmission {
     }
   }
 
+  /**
+   * Starts a window with the first ready queue, and with the following ones that fit whole. A held
+   * stream has a window of its own, because its prefetches replace the window.
+   */
+  private void readWindow(int targetBytes) {
+    builder.clearWindow();
+    int byteCount = builder.getLength();
+    windowQueueCount = 0;
+    for (RecordQueue queue : readyQueues) {
+      if (windowQueueCount > 0
+          && (queue.isHeldStream()
+              || byteCount >= targetBytes
+              || builder.getWindowCount() + queue.getRecordCount() > RecordWindow.CAPACITY)) {
+        break;
+      }
+      try {
+        queue.readRecords(builder);
+      } catch (MalformedDataException e) {
+        closeChannel(queue.getChannel(), e);
+        return;
+      }
+      byteCount += queue.getByteCount();
+      windowQueueCount++;
+      if (queue.isHeldStream()) {
+        break;
+      }
+    }
+    builder.startWindow(readyQueues.getFirst().getPrefetchedCount());
+  }
+
+  private void closeChannel(GatewayChannel channel, MalformedDataException cause) {
+    removeChannel(channel);
+    channel.closeMalformed(cause);
+  }
+
   private void serveQueue(RecordQueue queue, Space space) {
     try {
       admitWindow(queue, space);
     } catch (MalformedDataException e) {
-      removeChannel(queue.getChannel());
-      queue.getChannel().closeMalformed(e);
+      closeChannel(queue.getChannel(), e);
       return;
     }
     if (!queue.isEmpty()) {

@@ -7,7 +7,6 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.matching.EntryBuilder;
-import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.RequestFilter;
 import com.rivanne.matching.StreamHolder;
 import org.agrona.collections.LongArrayQueue;
@@ -24,12 +23,11 @@ final class RecordQueue {
   private static final int MAX_IDLE_CAPACITY_BYTES = 256 << 10;
 
   private final ByteReader reader = new ByteReader();
-  private final PrefetchedRequests prefetched = new PrefetchedRequests();
-  // For each batch or held record, the number of records and of bytes that had been added at its
-  // end.
-  private final LongArrayQueue endCounts = new LongArrayQueue();
-  private final LongArrayQueue endOffsets = new LongArrayQueue();
+  // For each batch, the number of records and then of bytes that had been added at its end.
+  private final LongArrayQueue batchEnds = new LongArrayQueue();
   private final PositionQueue positions = new PositionQueue();
+  // Null unless this is the queue of a held stream.
+  private @Nullable PrefetchedRequests prefetched;
   private GatewayChannel channel;
   private long streamId;
   private ByteWriter buffer = new ByteWriter();
@@ -40,6 +38,9 @@ final class RecordQueue {
   private long searchDiscardCount;
   private long addedCount;
   private long removedCount;
+  // The range of the builder's window that holds the first records.
+  private int windowIndex;
+  private int windowCount;
   private boolean blocked;
   // The index of the last record that had to wait, and its distance from the one before.
   private long blockedIndex;
@@ -54,6 +55,9 @@ final class RecordQueue {
     channel = newChannel;
     streamId = newStreamId;
     blocked = true;
+    if (prefetched == null) {
+      prefetched = new PrefetchedRequests();
+    }
   }
 
   GatewayChannel getChannel() {
@@ -61,7 +65,7 @@ final class RecordQueue {
   }
 
   boolean isHeldStream() {
-    return channel.getRecords() != this;
+    return prefetched != null;
   }
 
   long getStreamId() {
@@ -104,35 +108,46 @@ final class RecordQueue {
     buffer.writeBytes(records.getArray(), records.getPosition(), records.getRemaining());
     long firstPosition = PositionQueue.getFirstPosition(batch.getBatchNumber(), recordCount);
     positions.addRun(firstPosition, recordCount, arrivalTimeNs);
-    countRecords(recordCount);
+    addedCount += recordCount;
+    batchEnds.addLong(addedCount);
+    batchEnds.addLong(discardedByteCount + buffer.getLength());
   }
 
   /** Adds {@code record}, whose position is the first of {@code source}. */
   void addHeldRecord(RequestRecord record, PositionQueue source) {
     record.writeTo(buffer);
     source.movePositions(1, positions);
-    countRecords(1);
+    addedCount++;
+  }
+
+  int getPrefetchedCount() {
+    return prefetched == null ? 0 : prefetched.getCount();
   }
 
   /**
-   * Moves up to one window of records into the open entry, and returns their number. {@link
-   * #finishMove} must follow.
+   * Appends the first records to the window of {@code builder}.
    *
-   * @throws MalformedDataException without moving any
+   * @throws MalformedDataException without appending any
+   */
+  void readRecords(EntryBuilder builder) {
+    // Many streams can be held, and most still have to wait. So decode no more than needed.
+    int maxCount = blocked && isHeldStream() ? 1 : getRecordCount();
+    reader.wrap(buffer.getArray(), readOffset, getByteCount());
+    windowIndex = builder.getWindowCount();
+    windowCount = builder.readRecords(reader, getRecordCount(), maxCount);
+  }
+
+  /**
+   * Moves the records of {@link #readRecords} into the open entry, and returns their number. {@link
+   * #finishMove} must follow.
    */
   int moveRecords(
       EntryBuilder builder, @Nullable RequestFilter filter, @Nullable StreamHolder holder) {
-    // Many streams can be held, and most still have to wait. So decode no more than needed.
-    boolean offersOnlyFirst = blocked && isHeldStream();
-    int offeredCount = offersOnlyFirst ? 1 : getRecordCount();
-    int endOffset =
-        offersOnlyFirst
-            ? (int) (endOffsets.elementLong() - discardedByteCount)
-            : buffer.getLength();
-    reader.wrap(buffer.getArray(), readOffset, endOffset - readOffset);
-    int movedCount = builder.addRecords(reader, offeredCount, prefetched, filter, holder);
-    blocked = movedCount < Math.min(offeredCount, RecordWindow.CAPACITY);
-    readOffset = reader.getPosition();
+    int movedCount = builder.addWindowRecords(windowIndex, windowCount, prefetched, filter, holder);
+    blocked = movedCount < windowCount;
+    if (movedCount > 0) {
+      readOffset = builder.getEndOffset(windowIndex + movedCount - 1);
+    }
     removedCount += movedCount;
     if (blocked && removedCount > blockedIndex) {
       blockInterval = removedCount - blockedIndex;
@@ -143,10 +158,10 @@ final class RecordQueue {
 
   /** Frees the moved records, or throws MalformedDataException if a batch had a wrong count. */
   void finishMove(EntryBuilder builder, int movedCount) {
-    while (!endCounts.isEmpty() && endCounts.elementLong() <= removedCount) {
-      int lastIndex = movedCount - 1 - (int) (removedCount - endCounts.removeLong());
+    while (!batchEnds.isEmpty() && batchEnds.elementLong() <= removedCount) {
+      int lastIndex = windowIndex + movedCount - 1 - (int) (removedCount - batchEnds.removeLong());
       long excessBytes =
-          endOffsets.removeLong() - discardedByteCount - builder.getEndOffset(lastIndex);
+          batchEnds.removeLong() - discardedByteCount - builder.getEndOffset(lastIndex);
       if (excessBytes != 0) {
         throw new MalformedDataException(
             "batch ends " + excessBytes + " bytes after its last record, expected 0");
@@ -159,7 +174,7 @@ final class RecordQueue {
 
   /** Starts the searches of a held stream's records behind the one that waits. */
   void prefetchRecords(EntryBuilder builder) {
-    if (getRecordCount() == 1 || !isHeldStream()) {
+    if (getRecordCount() == 1 || prefetched == null) {
       return;
     }
     // Otherwise each prefetched record would start its search only when it is the first.
@@ -175,24 +190,21 @@ final class RecordQueue {
   }
 
   void clear() {
-    prefetched.clear();
-    endCounts.clear();
-    endOffsets.clear();
+    if (prefetched != null) {
+      prefetched.clear();
+    }
+    batchEnds.clear();
     positions.clear();
     removedCount = addedCount;
     readOffset = buffer.getLength();
     discardReadBytes();
   }
 
-  private void countRecords(int recordCount) {
-    addedCount += recordCount;
-    endCounts.addLong(addedCount);
-    endOffsets.addLong(discardedByteCount + buffer.getLength());
-  }
-
   private void discardReadBytes() {
     int byteCount = getByteCount();
-    System.arraycopy(buffer.getArray(), readOffset, buffer.getArray(), 0, byteCount);
+    if (byteCount > 0) {
+      System.arraycopy(buffer.getArray(), readOffset, buffer.getArray(), 0, byteCount);
+    }
     buffer.truncate(byteCount);
     discardedByteCount += readOffset;
     prefetchOffset = Math.max(0, prefetchOffset - readOffset);

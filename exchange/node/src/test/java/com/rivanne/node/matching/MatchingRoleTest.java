@@ -167,6 +167,30 @@ class MatchingRoleTest extends MatchingRoleFixture {
   }
 
   @Test
+  void shouldAdmitOtherLinksWhoseBatchesShareAWindowWithAMalformedOne() {
+    commitEntries();
+    RecordingGateway earlier = openLink(gatewayHost);
+    RecordingGateway later = openLink(gatewayHost);
+    // With two entries in flight, the next batches wait for one window.
+    sendBatch(earlier, 1, 1, 1, 10);
+    sendBatch(earlier, 1, 2, 1, 11);
+    sendBatch(earlier, 1, 3, 1, 12);
+    ByteWriter records = encodeOrders(3, 10, 11);
+    records.truncate(records.getLength() - 1);
+    runOnHost(
+        gatewayHost,
+        () -> RequestBatch.send(gateway.connection, 0, getTenure(1), 1, 0, 2, records));
+    sendBatch(later, 1, 1, 2, 10);
+    assertThat(gateway.closed).isFalse();
+
+    commitEntries();
+
+    assertThat(gateway.closed).isTrue();
+    assertThat(earlier.replies).hasSize(3).endsWith(createAcceptance(1, 3));
+    assertThat(later.replies).containsExactly(createAcceptance(1, 1));
+  }
+
+  @Test
   void shouldCloseLinkWhoseBatchesHaveWrongCountsWithTheRightSum() {
     commitEntries();
 
