@@ -190,6 +190,7 @@
   <sbe:message name="SubscribeMarketData" id="14" description="Client: selects one shard's instruments">
     <field name="reportSequence" id="1" type="int64" description="Trades start after it; -1 for now"/>
     <field name="shard" id="2" type="uint16"/>
+    <field name="omitsDepth" id="4" type="uint8" sinceVersion="2" description="1 for no levels and no trades"/>
     <group name="instruments" id="3" description="Replaces the shard's earlier selection; may be empty">
       <field name="instrumentId" id="1" type="uint16"/>
     </group>

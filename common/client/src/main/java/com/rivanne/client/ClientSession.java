@@ -216,7 +216,12 @@ public final class ClientSession {
 
   /** Replaces the instruments whose events reach {@link SessionListener#onMarketEvent}. */
   public void subscribeMarketData(Collection<Instrument> instruments) {
-    subscriptions.subscribeMarketData(instruments);
+    subscriptions.subscribeMarketData(instruments, /* omitsDepth= */ false);
+  }
+
+  /** As {@link #subscribeMarketData}, without levels and trades. A session can use only one of them. */
+  public void subscribeMarketStates(Collection<Instrument> instruments) {
+    subscriptions.subscribeMarketData(instruments, /* omitsDepth= */ true);
   }
 
   /** Returns the position after the last delivered event, which includes one being delivered. */

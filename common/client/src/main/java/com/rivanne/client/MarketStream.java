@@ -18,6 +18,7 @@ final class MarketStream {
   private final LoopResources resources;
   private final GatewayLink link;
   private final SessionListener listener;
+  private final boolean omitsDepth;
   private final MarketEvent view = new MarketEvent();
   private final BitSet[] instrumentIdsByShard;
   private final long[] reportSequences;
@@ -33,13 +34,18 @@ final class MarketStream {
   private final BitSet deferredInstrumentIds = new BitSet();
 
   MarketStream(
-      LoopResources resources, GatewayLink link, int shardCount, SessionListener listener) {
+      LoopResources resources, GatewayLink link, int shardCount, boolean omitsDepth, SessionListener listener) {
+    this.omitsDepth = omitsDepth;
     this.resources = resources;
     this.link = link;
     this.listener = listener;
     instrumentIdsByShard = createEmptySets(shardCount);
     removedIdsByShard = createEmptySets(shardCount);
     reportSequences = new long[shardCount];
+  }
+
+  boolean omitsDepth() {
+    return omitsDepth;
   }
 
   void setInstruments(Collection<Instrument> instruments) {
@@ -160,7 +166,7 @@ final class MarketStream {
   private void sendSubscription(int shard) {
     if (link.isLoggedOn()) {
       var message =
-          new SubscribeMarketData(shard, reportSequences[shard], instrumentIdsByShard[shard]);
+          new SubscribeMarketData(shard, reportSequences[shard], instrumentIdsByShard[shard], omitsDepth);
       Connection connection = link.getConnection();
       resources.encoder.writeSubscribeMarketData(connection.beginFrame(), message);
       connection.endFrame();

@@ -73,10 +73,12 @@ final class SessionSubscriptions {
     return null;
   }
 
-  void subscribeMarketData(Collection<Instrument> instruments) {
+  void subscribeMarketData(Collection<Instrument> instruments, boolean omitsDepth) {
     if (marketStream == null) {
       int shardCount = logon.getLogon().referenceData().getShardCount();
-      marketStream = new MarketStream(resources, link, shardCount, listener);
+      marketStream = new MarketStream(resources, link, shardCount, omitsDepth, listener);
+    } else if (marketStream.omitsDepth() != omitsDepth) {
+      throw new IllegalStateException("session has a subscription with omitsDepth " + !omitsDepth);
     }
     marketStream.setInstruments(instruments);
   }

@@ -345,7 +345,7 @@ public final class MessageDecoder {
       instrumentIds.set(element.instrumentId());
     }
     long sequence = checkMinimum("reportSequence", decoder.reportSequence(), Subscribe.FROM_NOW);
-    return new SubscribeMarketData(decoder.shard(), sequence, instrumentIds, version);
+    return new SubscribeMarketData(decoder.shard(), sequence, instrumentIds, decoder.omitsDepth() == 1, version);
   }
 
   private Logon decodeLogon() {

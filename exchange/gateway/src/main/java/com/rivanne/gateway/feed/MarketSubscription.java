@@ -1,5 +1,9 @@
 package com.rivanne.gateway.feed;
 
+import com.rivanne.protocol.wire.Subscribe;
+import java.util.function.Predicate;
+import java.util.EnumSet;
+import java.util.Set;
 import com.rivanne.cluster.shard.BookPosition;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.codec.ByteWriter;
@@ -23,10 +27,12 @@ final class MarketSubscription {
   private static final int PAGE_COST = 4096;
   // An idle shard's leader sends a frame for each epoch.
   private static final int IDLE_FRAMES_PER_PROGRESS = 10;
+  private static final Set<MarketEvent.Kind> DEPTH_KINDS = EnumSet.of(MarketEvent.Kind.LEVEL, MarketEvent.Kind.TRADE, MarketEvent.Kind.SNAPSHOT_LEVEL);
 
   private final Session session;
   private final BitSet instrumentIds;
   private final int schemaVersion;
+  private final boolean omitsDepth;
   private long cursor;
   // Null while lagging.
   private @Nullable BookPosition position;
@@ -36,6 +42,7 @@ final class MarketSubscription {
     this.session = session;
     instrumentIds = request.instrumentIds();
     schemaVersion = request.schemaVersion();
+    omitsDepth = request.omitsDepth();
     this.cursor = cursor;
   }
 
@@ -58,6 +65,10 @@ final class MarketSubscription {
 
   void startLagging() {
     position = null;
+    if (omitsDepth) {
+      // It has no use for the trades that it has missed.
+      cursor = Subscribe.FROM_NOW;
+    }
   }
 
   boolean needsPage() {
@@ -77,7 +88,7 @@ final class MarketSubscription {
   void deliverPage(MarketMessage.Page page) {
     position = page.nextPosition();
     cursor = page.data().reportSequence();
-    sendData(page.data());
+    sendData(omitsDepth ? filterEvents(page.data(), new MarketEvent(), new ByteWriter(), this::isSelectedKind) : page.data());
   }
 
   /**
@@ -105,19 +116,28 @@ final class MarketSubscription {
     if (prefixCount == feed.eventCount()) {
       return feed;
     }
+    return filterEvents(feed, view, buffer, this::isSelected);
+  }
+
+  private static MarketData filterEvents(MarketData data, MarketEvent view, ByteWriter buffer, Predicate<MarketEvent> filter) {
     buffer.clear();
-    for (int index = 0; index < feed.eventCount(); index++) {
-      if (isSelected(feed.getEvent(index, view))) {
+    for (int index = 0; index < data.eventCount(); index++) {
+      if (filter.test(data.getEvent(index, view))) {
         view.copyTo(buffer);
       }
     }
-    return MarketData.wrap(feed.shard(), feed.reportSequence(), buffer);
+    return MarketData.wrap(data.shard(), data.reportSequence(), buffer);
+  }
+
+  private boolean isSelectedKind(MarketEvent event) {
+    return !omitsDepth || !DEPTH_KINDS.contains(event.getKind());
   }
 
   private boolean isSelected(MarketEvent event) {
     BookPosition bookPosition = Objects.requireNonNull(position, "subscription is lagging");
     int instrumentId = event.getInstrumentId();
     return instrumentIds.get(instrumentId)
+        && isSelectedKind(event)
         && (bookPosition.hasStartedBook(instrumentId) || event.getKind() == MarketEvent.Kind.TRADE);
   }
 
