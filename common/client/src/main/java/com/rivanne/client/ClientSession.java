@@ -219,7 +219,9 @@ public final class ClientSession {
     subscriptions.subscribeMarketData(instruments, /* omitsDepth= */ false);
   }
 
-  /** As {@link #subscribeMarketData}, without levels and trades. A session can use only one of them. */
+  /**
+   * As {@link #subscribeMarketData}, without levels and trades. A session can use only one of them.
+   */
   public void subscribeMarketStates(Collection<Instrument> instruments) {
     subscriptions.subscribeMarketData(instruments, /* omitsDepth= */ true);
   }

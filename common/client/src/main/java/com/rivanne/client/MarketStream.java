@@ -34,7 +34,11 @@ final class MarketStream {
   private final BitSet deferredInstrumentIds = new BitSet();
 
   MarketStream(
-      LoopResources resources, GatewayLink link, int shardCount, boolean omitsDepth, SessionListener listener) {
+      LoopResources resources,
+      GatewayLink link,
+      int shardCount,
+      boolean omitsDepth,
+      SessionListener listener) {
     this.omitsDepth = omitsDepth;
     this.resources = resources;
     this.link = link;
@@ -166,7 +170,8 @@ final class MarketStream {
   private void sendSubscription(int shard) {
     if (link.isLoggedOn()) {
       var message =
-          new SubscribeMarketData(shard, reportSequences[shard], instrumentIdsByShard[shard], omitsDepth);
+          new SubscribeMarketData(
+              shard, reportSequences[shard], instrumentIdsByShard[shard], omitsDepth);
       Connection connection = link.getConnection();
       resources.encoder.writeSubscribeMarketData(connection.beginFrame(), message);
       connection.endFrame();

@@ -1,6 +1,8 @@
 package com.rivanne.fix;
 
 import com.rivanne.client.ClientSession;
+import com.rivanne.fix.market.MarketRequests;
+import com.rivanne.fix.market.MarketWatches;
 import com.rivanne.fix.message.Fields;
 import com.rivanne.fix.message.FixFrameDecoder;
 import com.rivanne.fix.message.FixRequest;
@@ -74,6 +76,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final DeliveryTracker delivery;
   private final RefusalTracker refusals;
   private final OrderEntry orderEntry;
+  private final MarketWatches marketWatches;
   private final GapBudget gapBudget;
   private final InputQuarantine quarantine;
   private final ListingBarrier listingBarrier;
@@ -124,6 +127,11 @@ final class ActiveSession implements FixEngine.Listener {
             Fields.getText(logon, Password.FIELD, ""),
             delivery,
             refusals);
+    marketWatches =
+        new MarketWatches(
+            venue.getVenue(),
+            Fields.getText(logon, Password.FIELD, ""),
+            new MarketWatches.Output(link::isWritable, engine::sendMessage, engine::logOut));
     rejects = new RejectTracker(engine, delivery, refusals, initialState.unconfirmedRejects());
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());
     quarantine = new InputQuarantine(loop, engine);
@@ -248,6 +256,7 @@ final class ActiveSession implements FixEngine.Listener {
       orderEntry.answerDuplicates();
       orderEntry.continueMassStatus();
     }
+    marketWatches.sendChanges();
     probeTradingDay();
     if (!closed && store.isIdle() && (progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS)) {
       saveProgress();
@@ -289,6 +298,7 @@ final class ActiveSession implements FixEngine.Listener {
     engine.close();
     gapBudget.releasePermits();
     orderEntry.close();
+    marketWatches.close();
     int nextSequence = messages.getNextSenderMsgSeqNum();
     // An initiator that expects a higher number has discarded the messages of this connection.
     return logoutExpectedSequence > nextSequence
@@ -323,6 +333,12 @@ final class ActiveSession implements FixEngine.Listener {
     } else if (listingBarrier.mustRefuse(message)) {
       refusals.recordRefusal(request);
       delivery.sendAnswer(listingBarrier.createRefusal(request), request);
+    } else if (request.isMarketRequest()) {
+      Message rejection =
+          MarketRequests.handleRequest(message, client.getLogon().referenceData(), marketWatches);
+      if (rejection != null) {
+        delivery.sendAnswer(rejection, request);
+      }
     } else {
       orderEntry.handleRequest(request, message);
     }

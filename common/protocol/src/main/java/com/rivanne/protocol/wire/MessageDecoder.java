@@ -345,7 +345,8 @@ public final class MessageDecoder {
       instrumentIds.set(element.instrumentId());
     }
     long sequence = checkMinimum("reportSequence", decoder.reportSequence(), Subscribe.FROM_NOW);
-    return new SubscribeMarketData(decoder.shard(), sequence, instrumentIds, decoder.omitsDepth() == 1, version);
+    return new SubscribeMarketData(
+        decoder.shard(), sequence, instrumentIds, decoder.omitsDepth() == 1, version);
   }
 
   private Logon decodeLogon() {

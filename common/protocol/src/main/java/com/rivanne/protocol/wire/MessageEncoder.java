@@ -393,7 +393,8 @@ public final class MessageEncoder {
         new SubscribeMarketDataEncoder()
             .wrapAndApplyHeader(buffer, 0, header)
             .reportSequence(subscribe.reportSequence())
-            .shard(subscribe.shard()).omitsDepth((short) (subscribe.omitsDepth() ? 1 : 0));
+            .shard(subscribe.shard())
+            .omitsDepth((short) (subscribe.omitsDepth() ? 1 : 0));
     var group = encoder.instrumentsCount(instrumentCount);
     subscribe.instrumentIds().stream().forEach(id -> group.next().instrumentId(id));
     appendMessage(writer, encoder.limit());

@@ -51,7 +51,8 @@ final class MinimumLengths {
       case EPOCH_SETTLED -> original ? 8 : EpochSettledDecoder.BLOCK_LENGTH;
       case QUERY -> original ? 40 : QueryDecoder.BLOCK_LENGTH;
       case QUERY_RESULT -> original ? 9 : QueryResultDecoder.BLOCK_LENGTH;
-      case SUBSCRIBE_MARKET_DATA -> schemaVersion < 2 ? 10 : SubscribeMarketDataDecoder.BLOCK_LENGTH;
+      case SUBSCRIBE_MARKET_DATA ->
+          schemaVersion < 2 ? 10 : SubscribeMarketDataDecoder.BLOCK_LENGTH;
       case MARKET_DATA -> original ? 10 : MarketDataDecoder.BLOCK_LENGTH;
       case SWAP_CHECKPOINT -> original ? 8 : SwapCheckpointDecoder.BLOCK_LENGTH;
       case CHECKPOINT -> original ? 9 : CheckpointDecoder.BLOCK_LENGTH;

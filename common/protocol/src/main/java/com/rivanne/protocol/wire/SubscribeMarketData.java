@@ -17,7 +17,8 @@ public record SubscribeMarketData(
     this(shard, reportSequence, instrumentIds, false);
   }
 
-  public SubscribeMarketData(int shard, long reportSequence, BitSet instrumentIds, boolean omitsDepth) {
+  public SubscribeMarketData(
+      int shard, long reportSequence, BitSet instrumentIds, boolean omitsDepth) {
     this(shard, reportSequence, instrumentIds, omitsDepth, MessageHeaderEncoder.SCHEMA_VERSION);
   }
 }

@@ -1,14 +1,18 @@
 package com.rivanne.fix.message;
 
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.UtcTimestampPrecision;
 import quickfix.field.MsgType;
+import quickfix.field.TransactTime;
 
 /** Reads and copies the optional fields of messages. */
 public final class Fields {
@@ -80,5 +84,15 @@ public final class Fields {
     Message message = new Message();
     message.getHeader().setString(MsgType.FIELD, messageType);
     return message;
+  }
+
+  public static void writeTransactTime(Message message, @Nullable Instant time) {
+    if (time != null) {
+      // FIX 4.4 allows no finer precision.
+      message.setUtcTimeStamp(
+          TransactTime.FIELD,
+          LocalDateTime.ofInstant(time, ZoneOffset.UTC),
+          UtcTimestampPrecision.MILLIS);
+    }
   }
 }

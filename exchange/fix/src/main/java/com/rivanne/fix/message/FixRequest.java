@@ -102,7 +102,13 @@ public final class FixRequest {
 
   public boolean isStatusRequest() {
     return type.equals(MsgType.ORDER_STATUS_REQUEST)
-        || type.equals(MsgType.ORDER_MASS_STATUS_REQUEST);
+        || type.equals(MsgType.ORDER_MASS_STATUS_REQUEST)
+        || isMarketRequest();
+  }
+
+  /** Returns whether it asks for the phases or prices of instruments. */
+  public boolean isMarketRequest() {
+    return type.equals(MsgType.SECURITY_STATUS_REQUEST) || type.equals(MsgType.MARKET_DATA_REQUEST);
   }
 
   /** Returns whether the engine or the application says that it may have sent this before. */

@@ -158,13 +158,14 @@ public final class Answers {
         OrdRejReason.FIELD,
         switch (reason) {
           case UNKNOWN_INSTRUMENT -> OrdRejReason.UNKNOWN_SYMBOL;
-          case INSTRUMENT_HALTED -> OrdRejReason.EXCHANGE_CLOSED;
+          case INSTRUMENT_HALTED, MARKET_CLOSED -> OrdRejReason.EXCHANGE_CLOSED;
           case NOTIONAL_TOO_LARGE, BOOK_FULL, PRICE_BAND, FIRM_QUANTITY_LIMIT, FIRM_VALUE_LIMIT ->
               OrdRejReason.ORDER_EXCEEDS_LIMIT;
           case UNKNOWN_ORDER -> OrdRejReason.UNKNOWN_ORDER;
           case DUPLICATE_CLIENT_ORDER_ID -> OrdRejReason.DUPLICATE_ORDER;
           case CANCELLED_BEFORE_ARRIVAL -> OrdRejReason.STALE_ORDER;
-          case CONFLICTING_OPTIONS -> OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC;
+          case CONFLICTING_OPTIONS, NOT_ALLOWED_IN_PHASE ->
+              OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC;
           case INVALID_QUANTITY -> OrdRejReason.INCORRECT_QUANTITY;
           case UNKNOWN_FIRM, NOT_AUTHORIZED -> OrdRejReason.UNKNOWN_ACCOUNT;
           default -> OrdRejReason.OTHER;

@@ -319,14 +319,16 @@ final class RequestParser {
   private static TimeInForce parseTimeInForce(Message message) throws InvalidFieldException {
     return switch (Fields.getText(message, quickfix.field.TimeInForce.FIELD, "0")) {
       case "0" -> TimeInForce.DAY;
+      case "2" -> TimeInForce.AT_OPEN;
       case "3" -> TimeInForce.IOC;
       case "4" -> TimeInForce.FOK;
+      case "7" -> TimeInForce.AT_CLOSE;
       default ->
           throw createValueError(
               message,
               "TimeInForce",
               quickfix.field.TimeInForce.FIELD,
-              "0 (day), 3 (IOC) or 4 (FOK)");
+              "0 (day), 2 (at the opening), 3 (IOC), 4 (FOK) or 7 (at the close)");
     };
   }
 

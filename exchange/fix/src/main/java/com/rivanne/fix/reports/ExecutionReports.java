@@ -7,12 +7,7 @@ import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Timestamps;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import org.jspecify.annotations.Nullable;
 import quickfix.Message;
-import quickfix.UtcTimestampPrecision;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecID;
 import quickfix.field.ExecType;
@@ -25,7 +20,6 @@ import quickfix.field.OrigClOrdID;
 import quickfix.field.SecondaryExecID;
 import quickfix.field.Text;
 import quickfix.field.TradingSessionSubID;
-import quickfix.field.TransactTime;
 
 /** Builds the ExecutionReports of accepted orders. */
 public final class ExecutionReports {
@@ -47,7 +41,7 @@ public final class ExecutionReports {
     long execId =
         OrderIds.createOrderId(OrderIds.getShard(report.getOrderId()), report.getSequence());
     message.setString(ExecID.FIELD, Long.toString(execId));
-    writeTransactTime(message, Timestamps.toInstant(report.getTimeUs()));
+    Fields.writeTransactTime(message, Timestamps.toInstant(report.getTimeUs()));
     switch (report.getKind()) {
       case ACCEPTED -> message.setChar(ExecType.FIELD, ExecType.NEW);
       case REPLACED -> {
@@ -65,23 +59,13 @@ public final class ExecutionReports {
     order.writeTo(message);
     message.setString(ExecID.FIELD, STATUS_EXEC_ID);
     message.setChar(ExecType.FIELD, ExecType.ORDER_STATUS);
-    writeTransactTime(message, order.getAcceptanceTime());
+    Fields.writeTransactTime(message, order.getAcceptanceTime());
     if (request.getType().equals(MsgType.ORDER_STATUS_REQUEST)) {
       Fields.copyFields(request.message(), message, OrdStatusReqID.FIELD);
     } else {
       Fields.copyFields(request.message(), message, ClOrdID.FIELD, OrigClOrdID.FIELD);
     }
     return message;
-  }
-
-  private static void writeTransactTime(Message message, @Nullable Instant time) {
-    if (time != null) {
-      // FIX 4.4 allows no finer precision.
-      message.setUtcTimeStamp(
-          TransactTime.FIELD,
-          LocalDateTime.ofInstant(time, ZoneOffset.UTC),
-          UtcTimestampPrecision.MILLIS);
-    }
   }
 
   private static void writeCancellation(
@@ -101,8 +85,13 @@ public final class ExecutionReports {
     message.setString(LastQty.FIELD, Long.toString(fill.getQuantity()));
     message.setString(SecondaryExecID.FIELD, Long.toString(fill.getFillSequence()));
     message.setString(TradingSessionSubID.FIELD, Long.toString(fill.getEpoch()));
-    message.setInt(
-        LastLiquidityInd.FIELD,
-        fill.isAggressor() ? LastLiquidityInd.REMOVED_LIQUIDITY : LastLiquidityInd.ADDED_LIQUIDITY);
+    // FIX 4.4 has no value for an auction.
+    if (!fill.isAuctionFill()) {
+      message.setInt(
+          LastLiquidityInd.FIELD,
+          fill.isAggressor()
+              ? LastLiquidityInd.REMOVED_LIQUIDITY
+              : LastLiquidityInd.ADDED_LIQUIDITY);
+    }
   }
 }

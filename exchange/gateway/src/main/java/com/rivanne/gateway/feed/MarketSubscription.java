@@ -1,9 +1,5 @@
 package com.rivanne.gateway.feed;
 
-import com.rivanne.protocol.wire.Subscribe;
-import java.util.function.Predicate;
-import java.util.EnumSet;
-import java.util.Set;
 import com.rivanne.cluster.shard.BookPosition;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.codec.ByteWriter;
@@ -12,9 +8,13 @@ import com.rivanne.gateway.session.Session;
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.wire.EarlierSchemas;
 import com.rivanne.protocol.wire.MarketData;
+import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.protocol.wire.SubscribeMarketData;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,8 @@ final class MarketSubscription {
   private static final int PAGE_COST = 4096;
   // An idle shard's leader sends a frame for each epoch.
   private static final int IDLE_FRAMES_PER_PROGRESS = 10;
-  private static final Set<MarketEvent.Kind> DEPTH_KINDS = EnumSet.of(MarketEvent.Kind.LEVEL, MarketEvent.Kind.TRADE, MarketEvent.Kind.SNAPSHOT_LEVEL);
+  private static final Set<MarketEvent.Kind> DEPTH_KINDS =
+      EnumSet.of(MarketEvent.Kind.LEVEL, MarketEvent.Kind.TRADE, MarketEvent.Kind.SNAPSHOT_LEVEL);
 
   private final Session session;
   private final BitSet instrumentIds;
@@ -88,7 +89,10 @@ final class MarketSubscription {
   void deliverPage(MarketMessage.Page page) {
     position = page.nextPosition();
     cursor = page.data().reportSequence();
-    sendData(omitsDepth ? filterEvents(page.data(), new MarketEvent(), new ByteWriter(), this::isSelectedKind) : page.data());
+    sendData(
+        omitsDepth
+            ? filterEvents(page.data(), new MarketEvent(), new ByteWriter(), this::isSelectedKind)
+            : page.data());
   }
 
   /**
@@ -119,7 +123,8 @@ final class MarketSubscription {
     return filterEvents(feed, view, buffer, this::isSelected);
   }
 
-  private static MarketData filterEvents(MarketData data, MarketEvent view, ByteWriter buffer, Predicate<MarketEvent> filter) {
+  private static MarketData filterEvents(
+      MarketData data, MarketEvent view, ByteWriter buffer, Predicate<MarketEvent> filter) {
     buffer.clear();
     for (int index = 0; index < data.eventCount(); index++) {
       if (filter.test(data.getEvent(index, view))) {
