@@ -25,8 +25,7 @@ final class DuplicateDetector {
   private final int shard;
   private final int maxPrefetchCount;
   private final EventLog log;
-  private final KeyIndex index;
-  private final RisingIds risingIds;
+  private final HistoryKeys keys;
   private final IdSearches searches;
   private final InstrumentIdBounds instrumentIdBounds;
   private final RecentResults recentResults;
@@ -52,16 +51,14 @@ final class DuplicateDetector {
       int shard,
       HistoryConfig config,
       EventLog log,
-      KeyIndex index,
-      RisingIds risingIds,
+      HistoryKeys keys,
       IdSearches searches) {
     this.shard = shard;
     this.maxPrefetchCount = config.maxPrefetchCount();
     this.log = log;
-    this.index = index;
-    this.risingIds = risingIds;
+    this.keys = keys;
     this.searches = searches;
-    this.instrumentIdBounds = new InstrumentIdBounds(risingIds.getHighestIds());
+    this.instrumentIdBounds = new InstrumentIdBounds(keys);
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
     this.endedIds =
         new EndedIdCache(
@@ -72,7 +69,7 @@ final class DuplicateDetector {
 
   /** Returns the hasher of searches and of the requests in flight. */
   MemoryKeyHasher getHasher() {
-    return index.getHasher().getMemoryHasher();
+    return keys.getHasher().getMemoryHasher();
   }
 
   /** Switches to the cache of the event loop to which the shard has moved. */
@@ -120,19 +117,27 @@ final class DuplicateDetector {
     sendDayCheckEnabled = true;
   }
 
-  /** Notes that the log has opened a block. */
-  void onBlockStart() {
-    risingIds.onBlockStart();
+  /** See {@link HistoryKeys#onBlockStart}. */
+  void onBlockStart(boolean startsDay) {
+    keys.onBlockStart(startsDay);
     if (endedIds.isEnabled() && ++followedBlockCount > MAX_FOLLOWED_BLOCK_COUNT) {
       endedIds.disable();
     }
+  }
+
+  /** Reads what recording the next requests will overwrite, and returns an arbitrary value. */
+  long preloadBuffers(int requestCount) {
+    return keys.preloadBuffer(requestCount)
+        + recentResults.preloadSlots(requestCount)
+        + endedIds.preloadEnd(requestCount);
   }
 
   /** Notes that an event in the open block uses the request's own ID. */
   void addOwnId(OrderRequest request) {
     ClientOrderId id = request.getClientOrderId();
     instrumentIdBounds.addId(request, id);
-    addId(request, id, !risingIds.addOwnId(request.getFirm(), id));
+    keys.addOwnId(request.getFirm(), request.getInstrumentId(), id);
+    releaseSearches(request, id);
     // A client that does not wait for the rejection of a replace will name its ID next.
     if (endedIds.isEnabled() && request.getAction() == Action.REPLACE) {
       endedIds.addId(request.getFirm(), request.getInstrumentId(), id);
@@ -143,8 +148,8 @@ final class DuplicateDetector {
   void addUsedUpId(OrderRequest request) {
     ClientOrderId id = request.getOriginalClientOrderId();
     instrumentIdBounds.addId(request, id);
-    risingIds.addUsedUpId(request.getFirm(), id);
-    addId(request, id, /* indexed= */ true);
+    keys.addUsedUpId(request.getFirm(), request.getInstrumentId(), id);
+    releaseSearches(request, id);
     addEndedId(request.getFirm(), request.getInstrumentId(), id);
   }
 
@@ -212,11 +217,9 @@ final class DuplicateDetector {
 
   /** Frees the searches for the IDs of a request that needs no more lookups. */
   void releaseSearches(OrderRequest request) {
-    if (searches.getCount() > 0) {
-      searches.releaseHash(hashId(request, request.getClientOrderId()));
-      if (request.hasOriginalId()) {
-        searches.releaseHash(hashId(request, request.getOriginalClientOrderId()));
-      }
+    releaseSearches(request, request.getClientOrderId());
+    if (request.hasOriginalId()) {
+      releaseSearches(request, request.getOriginalClientOrderId());
     }
   }
 
@@ -243,10 +246,7 @@ final class DuplicateDetector {
     return foundUse.getDay() == dayEnds.getOpenDay() && !sentOnLaterDay;
   }
 
-  private void addId(OrderRequest request, ClientOrderId id, boolean indexed) {
-    if (indexed) {
-      index.addEntry(hashIndexKey(request, id), log.getOpenBlockNumber());
-    }
+  private void releaseSearches(OrderRequest request, ClientOrderId id) {
     if (searches.getCount() > 0) {
       searches.releaseHash(hashId(request, id));
     }
@@ -260,18 +260,19 @@ final class DuplicateDetector {
   }
 
   private boolean isAboveHighest(OrderRequest request, ClientOrderId id) {
-    return risingIds.getHighestIds().isAbove(FirmIdTable.getCounter(request.getFirm(), id), id);
+    return keys.getRisingIds().getHighestIds().isAbove(FirmIdTable.getCounter(request.getFirm(), id), id);
   }
 
   /** Returns false only if {@code id}, which is not above its firm's highest, is unused. */
   boolean mightBeUsed(OrderRequest request, ClientOrderId id, long indexHash) {
     long firstBlock = dayEnds.getFirstBlock(request);
-    return risingIds.mightContain(FirmIdTable.getCounter(request.getFirm(), id), id, firstBlock)
-        || index.mightContain(indexHash, firstBlock)
+    return keys.getRisingIds().mightContain(FirmIdTable.getCounter(request.getFirm(), id), id, firstBlock)
+        || keys.getIndex().mightContain(indexHash, firstBlock)
         || mightHaveUnkeyedEntry(request, id, firstBlock);
   }
 
   private boolean mightHaveUnkeyedEntry(OrderRequest request, ClientOrderId id, long firstBlock) {
+    KeyIndex index = keys.getIndex();
     KeyHasher hasher = index.findEarlierHasher(Math.max(firstBlock, log.getFirstBlockNumber()));
     return hasher != null
         && index.mightContain(
@@ -303,6 +304,6 @@ final class DuplicateDetector {
   }
 
   private long hashIndexKey(OrderRequest request, ClientOrderId id) {
-    return index.getHasher().hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
+    return keys.getHasher().hashRequestKey(request.getFirm(), request.getInstrumentId(), id);
   }
 }

@@ -82,6 +82,13 @@ final class EndedIdCache {
     }
   }
 
+  /** Reads the memory of the next numeric keys, and returns an arbitrary value. */
+  long preloadEnd(int keyCount) {
+    return current == null
+        ? 0
+        : HistoryKeys.preloadWords(current.getWords(), current.getEndOffset(), 2 * keyCount);
+  }
+
   void addId(int firm, int instrumentId, ClientOrderId id) {
     EndedIdGeneration generation = current;
     if (generation == null || !canEncode(firm, instrumentId, id)) {

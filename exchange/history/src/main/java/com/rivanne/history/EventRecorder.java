@@ -27,7 +27,7 @@ public final class EventRecorder {
   private final int shard;
   private final HistoryLayout layout;
   private final EventLog log;
-  private final KeyIndex index;
+  private final HistoryKeys keys;
   private final DuplicateDetector duplicates;
   private final Event event = new Event();
   private @Nullable ReportGenerator liveReports;
@@ -39,11 +39,11 @@ public final class EventRecorder {
   private boolean orderInProgress;
 
   EventRecorder(
-      int shard, HistoryLayout layout, EventLog log, KeyIndex index, DuplicateDetector duplicates) {
+      int shard, HistoryLayout layout, EventLog log, HistoryKeys keys, DuplicateDetector duplicates) {
     this.shard = shard;
     this.layout = layout;
     this.log = log;
-    this.index = index;
+    this.keys = keys;
     this.duplicates = duplicates;
     event.epoch = 1;
   }
@@ -171,7 +171,7 @@ public final class EventRecorder {
     checkOrderInProgress(false);
     padOpenBlock();
     log.startNextBlock(lastSequence + 1, event.fillCount, event.timeUs);
-    duplicates.onBlockStart();
+    duplicates.onBlockStart(/* startsDay= */ true);
   }
 
   void setLiveReports(@Nullable ReportGenerator generator) {
@@ -394,11 +394,7 @@ public final class EventRecorder {
 
   private void startNextBlock() {
     log.startNextBlock(event.sequence, event.fillCount, event.timeUs);
-    duplicates.onBlockStart();
-    if (index.isActiveTableFull(log.getOpenBlockNumber())) {
-      log.submitCompleteBlocks();
-      index.rotateTable(log.getOpenBlockNumber());
-    }
+    duplicates.onBlockStart(/* startsDay= */ false);
     if (orderInProgress) {
       event.setType(EventType.CONTINUATION);
       log.getEncoder().writeEvent(event);
@@ -408,7 +404,7 @@ public final class EventRecorder {
 
   /** Lists the open block under the order. */
   private void indexOrder(long orderSequence) {
-    index.addOrderEntry(orderSequence, getBlockNumber(orderSequence), log.getOpenBlockNumber());
+    keys.addOrderKey(orderSequence, getBlockNumber(orderSequence));
   }
 
   private void publishEvent() {

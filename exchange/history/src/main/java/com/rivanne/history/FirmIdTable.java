@@ -51,7 +51,12 @@ final class FirmIdTable {
 
   /** Returns the counter that ranks {@code id}, or {@link #NO_COUNTER}. */
   static int getCounter(int firm, ClientOrderId id) {
-    return firm < FIRM_LIMIT ? 2 * firm + (id.isNumber() ? NUMBER : TEXT) : NO_COUNTER;
+    return getCounter(firm, id.isNumber() ? NUMBER : TEXT);
+  }
+
+  /** {@code kind} is 0 for a number and 1 for text. */
+  static int getCounter(int firm, int kind) {
+    return firm < FIRM_LIMIT ? 2 * firm + kind : NO_COUNTER;
   }
 
   static int getFirm(int counter) {

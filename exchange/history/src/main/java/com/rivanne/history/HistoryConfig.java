@@ -69,6 +69,11 @@ public record HistoryConfig(
     return cachedBlockCount << layout.sequencesPerBlockLog2();
   }
 
+  /** Returns the number of records at which {@link HistoryKeys} flushes its buffer. */
+  int getKeyBufferCapacity() {
+    return Math.ceilDiv(getCachedSequenceCount(), 8);
+  }
+
   /** Returns the heap of a shard's caches and buffers once they are full. */
   public long estimateCacheBytes() {
     return getCachedSequenceCount() * HEAP_BYTES_PER_CACHED_SEQUENCE;

@@ -23,9 +23,8 @@ import java.util.function.Consumer;
 public final class HistoryDays {
   private final Workers workers;
   private final EventLog log;
-  private final KeyIndex index;
+  private final HistoryKeys keys;
   private final SpanLog spans;
-  private final RisingIds risingIds;
   private final DuplicateDetector duplicates;
   private final EventRecorder recorder;
   private final ArchivedIds archivedIds = new ArchivedIds();
@@ -37,16 +36,14 @@ public final class HistoryDays {
   HistoryDays(
       Workers workers,
       EventLog log,
-      KeyIndex index,
+      HistoryKeys keys,
       SpanLog spans,
-      RisingIds risingIds,
       DuplicateDetector duplicates,
       EventRecorder recorder) {
     this.workers = workers;
     this.log = log;
-    this.index = index;
+    this.keys = keys;
     this.spans = spans;
-    this.risingIds = risingIds;
     this.duplicates = duplicates;
     this.recorder = recorder;
     transactTimes =
@@ -111,7 +108,7 @@ public final class HistoryDays {
     if (!idReuseEnabled) {
       idReuseEnabled = true;
       // The current highest IDs also bound those of the days that are closed already.
-      byte[] bounds = risingIds.getHighestIds().encodeIds();
+      byte[] bounds = keys.getRisingIds().getHighestIds().encodeIds();
       dayEnds.getEnds().stream()
           .filter(end -> end.day() > 0)
           .forEach(end -> archivedIds.addDay(end.day(), bounds));
@@ -144,9 +141,9 @@ public final class HistoryDays {
     recorder.finishBlock();
     log.submitCompleteBlocks();
     log.startFileAt(log.getOpenBlockNumber());
-    index.startDay(log.getOpenBlockNumber());
+    keys.getIndex().startDay(log.getOpenBlockNumber());
     if (idReuseEnabled) {
-      archivedIds.addDay(day, risingIds.getHighestIds().encodeIds());
+      archivedIds.addDay(day, keys.getRisingIds().getHighestIds().encodeIds());
       getInstrumentIdBounds().endDay(day);
     }
     setDayEnds(
@@ -180,7 +177,7 @@ public final class HistoryDays {
           () -> {
             log.dropFilesBefore(endBlock, obsoleteFileNames::addAll);
             spans.dropFilesBefore(endBlock, obsoleteFileNames::addAll);
-            index.dropSegmentsBefore(endBlock, obsoleteFileNames::addAll);
+            keys.getIndex().dropSegmentsBefore(endBlock, obsoleteFileNames::addAll);
           });
     }
   }

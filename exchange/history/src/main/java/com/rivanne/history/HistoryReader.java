@@ -30,8 +30,7 @@ public final class HistoryReader {
   private final HistoryConfig config;
   private final Workers workers;
   private final EventLog log;
-  private final KeyIndex index;
-  private final RisingIds risingIds;
+  private final HistoryKeys keys;
   private final EventRecorder recorder;
   private final HistoryDays days;
 
@@ -47,16 +46,14 @@ public final class HistoryReader {
       HistoryConfig config,
       Workers workers,
       EventLog log,
-      KeyIndex index,
-      RisingIds risingIds,
+      HistoryKeys keys,
       EventRecorder recorder,
       HistoryDays days) {
     this.shard = shard;
     this.config = config;
     this.workers = workers;
     this.log = log;
-    this.index = index;
-    this.risingIds = risingIds;
+    this.keys = keys;
     this.recorder = recorder;
     this.days = days;
   }
@@ -178,7 +175,7 @@ public final class HistoryReader {
     RequestSearch search = new RequestSearch(firm, instrumentId, id, scope, dayEnds);
     CandidateBlocks candidates =
         CandidateBlocks.findBlocks(
-            log, index, hasher -> hasher.hashRequestKey(firm, instrumentId, id), 0);
+            log, keys.getIndex(), hasher -> hasher.hashRequestKey(firm, instrumentId, id), 0);
     Runnable sendResult = () -> callback.accept(search.getFirstUse());
     SharedSearch shared = getSharedSearch(firm, id, dayEnds);
     search.setSharedUses(shared.uses());
@@ -206,7 +203,7 @@ public final class HistoryReader {
               log.getFirstBlockNumber(),
               recorder.getLastSequence(),
               new BlockUses(firm, id),
-              risingIds.createSearch(firm, id, 0, dayEnds));
+              keys.getRisingIds().createSearch(firm, id, 0, dayEnds));
     }
     return sharedSearch;
   }
@@ -257,7 +254,7 @@ public final class HistoryReader {
     CandidateBlocks laterBlocks =
         CandidateBlocks.findBlocks(
             log,
-            index,
+            keys.getIndex(),
             hasher -> hasher.hashOrderKey(orderSequence),
             getBlockNumber(orderSequence) + KeyIndex.UNLISTED_ORDER_BLOCK_COUNT);
     BlockRange firstBlocks =

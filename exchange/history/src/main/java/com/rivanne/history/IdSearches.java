@@ -29,8 +29,7 @@ final class IdSearches {
 
   private final Workers workers;
   private final EventLog log;
-  private final KeyIndex index;
-  private final RisingIds risingIds;
+  private final HistoryKeys keys;
 
   private final Long2ObjectHashMap<Search> searchesByHash = new Long2ObjectHashMap<>();
   // A counting filter that stays in the CPU cache, while the map keeps the size of the last storm.
@@ -71,13 +70,10 @@ final class IdSearches {
     }
   }
 
-  IdSearches(Workers workers, EventLog log, KeyIndex index, RisingIds risingIds, RetryCache cache) {
-
+  IdSearches(Workers workers, EventLog log, HistoryKeys keys, RetryCache cache) {
     this.workers = workers;
     this.log = log;
-    this.index = index;
-    this.risingIds = risingIds;
-
+    this.keys = keys;
     this.cache = cache;
   }
 
@@ -252,12 +248,12 @@ final class IdSearches {
         request,
         CandidateBlocks.findBlocks(
             log,
-            index,
+            keys.getIndex(),
             hasher ->
                 hasher.hashRequestKey(
                     request.getFirm(), request.getInstrumentId(), request.getId()),
             firstBlock),
-        risingIds.createSearch(request.getFirm(), request.getId(), firstBlock, dayEnds));
+        keys.getRisingIds().createSearch(request.getFirm(), request.getId(), firstBlock, dayEnds));
   }
 
   private void completeSearch(Search search, boolean onLoop) {
@@ -277,7 +273,7 @@ final class IdSearches {
 
   private void cacheBlock(long blockNumber, boolean onLoop) {
     BlockRange block = log.captureRange(blockNumber, 1);
-    DecodedBlock decoded = new DecodedBlock(index.getHasher().getMemoryHasher());
+    DecodedBlock decoded = new DecodedBlock(keys.getHasher().getMemoryHasher());
     int day = dayEnds.getDayOfBlock(blockNumber);
     if (onLoop && block.isCached()) {
       // A worker's result could not arrive before the current entry's other retries.

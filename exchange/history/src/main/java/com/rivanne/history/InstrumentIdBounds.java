@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * Owned by the shard's event loop.
  */
 public final class InstrumentIdBounds {
-  private final FirmIdTable highestIds;
+  private final HistoryKeys keys;
   private final BitSet trackedCounters = new BitSet();
   // For each tracked counter, the highest ID of a request for one instrument, if there was any.
   private final FirmIdTable trackedIds = new FirmIdTable();
@@ -23,8 +23,8 @@ public final class InstrumentIdBounds {
   private final ArchivedIds archivedIds = new ArchivedIds();
   private boolean enabled;
 
-  InstrumentIdBounds(FirmIdTable highestIds) {
-    this.highestIds = highestIds;
+  InstrumentIdBounds(HistoryKeys keys) {
+    this.keys = keys;
   }
 
   /** Sets whether the mass cancels of the current log entry are left out of the bounds. */
@@ -37,7 +37,7 @@ public final class InstrumentIdBounds {
     return archivedIds.mightContain(firm, id);
   }
 
-  /** Call before {@link RisingIds} gets {@code id}, which {@code request} uses or uses up. */
+  /** Call before {@link HistoryKeys} gets {@code id}, which {@code request} uses or uses up. */
   void addId(OrderRequest request, ClientOrderId id) {
     boolean wildcard = enabled && ReferenceData.getWildcardShard(request) >= 0;
     if (!wildcard && trackedCounters.isEmpty()) {
@@ -53,12 +53,13 @@ public final class InstrumentIdBounds {
       }
     } else if (wildcard) {
       trackedCounters.set(counter);
-      copyId(highestIds, trackedIds, counter);
+      copyId(keys.getRisingIds().getHighestIds(), trackedIds, counter);
     }
   }
 
   void endDay(int day) {
     if (!trackedCounters.isEmpty()) {
+      FirmIdTable highestIds = keys.getRisingIds().getHighestIds();
       FirmIdTable bounds = new FirmIdTable();
       highestIds.visitCounters(
           (counter, _) ->

@@ -175,11 +175,9 @@ final class KeyIndex {
         || (omissionEnabled && activeTable.isOversized(openBlock, getTablesPerTopSegment()));
   }
 
-  /** Lists {@code block} under an order, unless a query reads that block anyway. */
-  void addOrderEntry(long orderSequence, long acceptanceBlock, long block) {
-    if (!omissionEnabled || block >= acceptanceBlock + UNLISTED_ORDER_BLOCK_COUNT) {
-      addEntry(hasher.hashOrderKey(orderSequence), block);
-    }
+  /** Returns false if a query for an order reads {@code block} anyway. */
+  boolean needsOrderEntry(long acceptanceBlock, long block) {
+    return !omissionEnabled || block >= acceptanceBlock + UNLISTED_ORDER_BLOCK_COUNT;
   }
 
   void addEntry(long hash, long block) {

@@ -10,8 +10,7 @@ import java.util.Arrays;
  * by the shard's event loop.
  */
 final class LookupPreloader {
-  private final FirmIdTable highestIds;
-  private final KeyIndex index;
+  private final HistoryKeys keys;
   private final DuplicateDetector duplicates;
 
   private int[] counters = {};
@@ -24,14 +23,20 @@ final class LookupPreloader {
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  LookupPreloader(FirmIdTable highestIds, KeyIndex index, DuplicateDetector duplicates) {
+  LookupPreloader(HistoryKeys keys, DuplicateDetector duplicates) {
     this.duplicates = duplicates;
-    this.highestIds = highestIds;
-    this.index = index;
+    this.keys = keys;
   }
 
-  /** Preloads what recording the requests' own IDs needs. */
-  void preloadHighestIds(OrderRequest[] requests, int requestCount) {
+  /** Preloads what recording the next {@code requestCount} requests needs. */
+  void preloadBuffers(int requestCount) {
+    loadSink = duplicates.preloadBuffers(requestCount);
+  }
+
+  /** Preloads what looking the requests' own IDs up needs. */
+  void preloadLookups(OrderRequest[] requests, int requestCount) {
+    FirmIdTable highestIds = keys.getRisingIds().getHighestIds();
+    KeyIndex index = keys.getIndex();
     if (hashes.length < requestCount) {
       counters = new int[requests.length];
       lowPositions = new int[requests.length];
@@ -42,11 +47,6 @@ final class LookupPreloader {
       counters[position] = FirmIdTable.getCounter(request.getFirm(), request.getClientOrderId());
     }
     loadSink = highestIds.preloadCounters(counters, requestCount);
-  }
-
-  /** Preloads what looking the requests' own IDs up needs. */
-  void preloadLookups(OrderRequest[] requests, int requestCount) {
-    preloadHighestIds(requests, requestCount);
     int count = 0;
     for (int position = 0; position < requestCount; position++) {
       lowPositions[count] = position;

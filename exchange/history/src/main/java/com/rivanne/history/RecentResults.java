@@ -31,6 +31,12 @@ final class RecentResults {
     currentResult = NO_RESULT;
   }
 
+  /** Reads the slots of the next requests into the CPU cache, and returns an arbitrary value. */
+  long preloadSlots(int requestCount) {
+    return HistoryKeys.preloadWords(
+        results, (int) finishedCount & (results.length - 1), requestCount);
+  }
+
   void clear() {
     finishedCount = 0;
   }

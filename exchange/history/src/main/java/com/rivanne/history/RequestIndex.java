@@ -15,8 +15,7 @@ import java.util.function.Predicate;
 public final class RequestIndex {
   private final HistoryConfig config;
   private final Workers workers;
-  private final EventLog log;
-  private final KeyIndex index;
+  private final HistoryKeys keys;
   private final IdSearches searches;
   private final DuplicateDetector duplicates;
   private final LookupPreloader preloader;
@@ -29,20 +28,17 @@ public final class RequestIndex {
   RequestIndex(
       HistoryConfig config,
       Workers workers,
-      EventLog log,
-      KeyIndex index,
-      RisingIds risingIds,
+      HistoryKeys keys,
       IdSearches searches,
       DuplicateDetector duplicates,
       HistoryDays days) {
     this.config = config;
     this.workers = workers;
-    this.log = log;
-    this.index = index;
+    this.keys = keys;
     this.searches = searches;
     this.duplicates = duplicates;
     this.days = days;
-    preloader = new LookupPreloader(risingIds.getHighestIds(), index, duplicates);
+    preloader = new LookupPreloader(keys, duplicates);
   }
 
   /**
@@ -91,9 +87,8 @@ public final class RequestIndex {
 
   /** Warms the CPU cache for applying the current entry's next {@code requestCount} requests. */
   public void preloadRequests(OrderRequest[] requests, int requestCount) {
-    if (loggedVerdicts.isActive()) {
-      preloader.preloadHighestIds(requests, requestCount);
-    } else {
+    preloader.preloadBuffers(requestCount);
+    if (!loggedVerdicts.isActive()) {
       preloader.preloadLookups(requests, requestCount);
     }
   }
@@ -104,7 +99,7 @@ public final class RequestIndex {
    * {@link Lookup#PENDING} while background writes are too far behind.
    */
   public Lookup findResult(OrderRequest request) {
-    if (log.isBacklogged() || index.isBacklogged()) {
+    if (keys.isBacklogged()) {
       workers.suspendApply();
       return Lookup.PENDING;
     }
@@ -129,7 +124,7 @@ public final class RequestIndex {
 
   /** Returns the heap of the index's filters, with that of their next merge. */
   public long estimateFilterBytes() {
-    return index.estimateFilterBytes();
+    return keys.estimateFilterBytes();
   }
 
   public Reason getFoundReason() {

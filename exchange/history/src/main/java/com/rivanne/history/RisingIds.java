@@ -57,9 +57,13 @@ final class RisingIds {
     spanFirstBlock = log.getOpenBlockNumber() - log.getOpenBlockNumber() % spans.getBlocksPerSpan();
   }
 
-  /** Stores the open span if the block that has just been opened is beyond it. */
-  void onBlockStart() {
-    if (enabled && log.getOpenBlockNumber() % spans.getBlocksPerSpan() == 0) {
+  boolean startsSpan(long block) {
+    return enabled && block % spans.getBlocksPerSpan() == 0;
+  }
+
+  /** Stores the open span if {@code block}, which has just been opened, is beyond it. */
+  void onBlockStart(long block) {
+    if (startsSpan(block)) {
       startNextSpan();
     }
   }
@@ -69,25 +73,22 @@ final class RisingIds {
   }
 
   /**
-   * Notes the ID that a request in the open block carries.
+   * Notes the ID that a request in {@code block} of the open span carries.
    *
    * @return false if the caller must add it to the index
    */
-  boolean addOwnId(int firm, ClientOrderId id) {
+  boolean addOwnId(int firm, ClientOrderId id, long block) {
+    long blockBit = 1L << (BLOCKS_SHIFT + block - spanFirstBlock);
     // Most IDs are numbers that extend a full streak. The number of a text ID is 0.
-    long word = highestIds.raiseNumber(firm, id.getNumber(), UNINDEXED, getOpenBlockBit());
+    long word = highestIds.raiseNumber(firm, id.getNumber(), UNINDEXED, blockBit);
     if (word == 0) {
-      return addOtherOwnId(firm, id);
+      return addOtherOwnId(firm, id, blockBit);
     }
     addSpanCounter(FirmIdTable.getCounter(firm, id), word >>> BLOCKS_SHIFT);
     return true;
   }
 
-  private long getOpenBlockBit() {
-    return 1L << (BLOCKS_SHIFT + log.getOpenBlockNumber() - spanFirstBlock);
-  }
-
-  private boolean addOtherOwnId(int firm, ClientOrderId id) {
+  private boolean addOtherOwnId(int firm, ClientOrderId id, long blockBit) {
     int counter = FirmIdTable.getCounter(firm, id);
     if (!highestIds.isAbove(counter, id)) {
       endStreak(counter);
@@ -102,7 +103,7 @@ final class RisingIds {
         return false;
       }
     }
-    highestIds.setWord(counter, word | getOpenBlockBit());
+    highestIds.setWord(counter, word | blockBit);
     addSpanCounter(counter, word >>> BLOCKS_SHIFT);
     return true;
   }

@@ -33,9 +33,8 @@ public final class ShardHistory {
   private final HistoryLayout layout;
   private final Workers workers;
   private final EventLog log;
-  private final KeyIndex index;
+  private final HistoryKeys keys;
   private final SpanLog spans;
-  private final RisingIds risingIds;
   private final IdSearches searches;
   private final DuplicateDetector duplicates;
   private final EventRecorder recorder;
@@ -53,16 +52,15 @@ public final class ShardHistory {
     layout = config.layout();
     workers = new Workers(replica, loop);
     log = new EventLog(config, workers, directory);
-    index = new KeyIndex(layout, workers, directory);
+    KeyIndex index = new KeyIndex(layout, workers, directory);
     spans = new SpanLog(layout, workers, directory);
-    risingIds = new RisingIds(log, spans);
-
-    searches = new IdSearches(workers, log, index, risingIds, retryCache);
-    duplicates = new DuplicateDetector(shard, config, log, index, risingIds, searches);
-    recorder = new EventRecorder(shard, layout, log, index, duplicates);
-    days = new HistoryDays(workers, log, index, spans, risingIds, duplicates, recorder);
-    reader = new HistoryReader(shard, config, workers, log, index, risingIds, recorder, days);
-    requests = new RequestIndex(config, workers, log, index, risingIds, searches, duplicates, days);
+    keys = new HistoryKeys(log, index, new RisingIds(log, spans), config.getKeyBufferCapacity());
+    searches = new IdSearches(workers, log, keys, retryCache);
+    duplicates = new DuplicateDetector(shard, config, log, keys, searches);
+    recorder = new EventRecorder(shard, layout, log, keys, duplicates);
+    days = new HistoryDays(workers, log, keys, spans, duplicates, recorder);
+    reader = new HistoryReader(shard, config, workers, log, keys, recorder, days);
+    requests = new RequestIndex(config, workers, keys, searches, duplicates, days);
   }
 
   /** Switches to the cache of the event loop to which the shard has moved. */
@@ -100,7 +98,7 @@ public final class ShardHistory {
   /** Resumes the merges and deletions that a restart interrupted. */
   public void start() {
     days.dropArchivedFiles();
-    index.scheduleMerge();
+    keys.getIndex().scheduleMerge();
   }
 
   public void stop() {
@@ -111,7 +109,7 @@ public final class ShardHistory {
   /** Call on a worker after {@link #stop}, once the replica's workers are idle. */
   public void closeFiles() {
     log.closeFiles();
-    index.closeFiles();
+    keys.closeFiles();
     spans.closeFiles();
   }
 
@@ -120,8 +118,8 @@ public final class ShardHistory {
     log.submitCompleteBlocks();
     Consumer<ByteWriter> counters = recorder.captureState();
     byte[] openBlock = log.copyOpenBlock();
-    Consumer<ByteWriter> highestIds = risingIds.captureState();
-    CapturedSnapshot indexSnapshot = index.captureSnapshot();
+    Consumer<ByteWriter> highestIds = keys.getRisingIds().captureState();
+    CapturedSnapshot indexSnapshot = keys.getIndex().captureSnapshot();
     Consumer<ByteWriter> dayEnds = days.captureState();
     boolean hasVersion2 = days.isIdReuseEnabled();
     long timeUs = recorder.getTimeUs();
@@ -151,8 +149,8 @@ public final class ShardHistory {
     log.enablePacking();
     if (!days.isIdReuseEnabled()) {
       days.enableIdReuse();
-      risingIds.enableOmission();
-      index.enableOmission();
+      keys.getRisingIds().enableOmission();
+      keys.getIndex().enableOmission();
     }
   }
 
@@ -163,8 +161,8 @@ public final class ShardHistory {
 
   /** Gives the index its secret, unless it has one. Cluster version 4. */
   public void setHashKey(HashKey key) {
-    if (index.getHasher().getKey() == null) {
-      index.setHashKey(key, getLastSequence() == 0 ? 0 : log.getOpenBlockNumber() + 1);
+    if (keys.getHasher().getKey() == null) {
+      keys.getIndex().setHashKey(key, getLastSequence() == 0 ? 0 : log.getOpenBlockNumber() + 1);
       // Discards the searches and cached uses under the earlier hashes.
       duplicates.setDayEnds(days.getDayEnds());
     }
@@ -177,11 +175,11 @@ public final class ShardHistory {
 
   /** Writes the effect of {@link #setHashKey}, which {@link #captureSnapshot} omits. */
   public void writeHashKey(ByteWriter state) {
-    index.writeHashKey(state);
+    keys.getIndex().writeHashKey(state);
   }
 
   public void restoreHashKey(ByteReader state) {
-    index.restoreHashKey(state);
+    keys.getIndex().restoreHashKey(state);
   }
 
   public EventRecorder getRecorder() {
@@ -246,7 +244,7 @@ public final class ShardHistory {
 
   /** Returns whether the entry must be suspended until background writes have caught up. */
   public boolean suspendIfBacklogged() {
-    boolean backlogged = log.isBacklogged() || index.isBacklogged();
+    boolean backlogged = keys.isBacklogged();
     if (backlogged) {
       workers.suspendApply();
     }
@@ -287,11 +285,11 @@ public final class ShardHistory {
     }
     days.restoreState(state, hasVersion2);
     log.restoreOpenBlock(state.readByteArray());
-    risingIds.restoreState(state, hasVersion2, packed);
+    keys.getRisingIds().restoreState(state, hasVersion2, packed);
     if (hasVersion2) {
-      index.enableOmission();
+      keys.getIndex().enableOmission();
       log.enablePacking();
     }
-    index.restoreState(state, packed);
+    keys.getIndex().restoreState(state, packed);
   }
 }

@@ -74,23 +74,35 @@ public final class KeyHasher {
   /** Hashes two little-endian words, followed by the text words of {@code id} after its first. */
   private static long computeSipHash(
       HashKey key, long firstWord, long secondWord, ClientOrderId id) {
-    long v0 = key.firstWord() ^ 0x736F6D6570736575L;
-    long v1 = key.secondWord() ^ 0x646F72616E646F6DL;
-    long v2 = key.firstWord() ^ 0x6C7967656E657261L;
-    long v3 = key.secondWord() ^ 0x7465646279746573L;
-    int wordCount = Math.max(2, 1 + Math.ceilDiv(id.getTextLength(), Long.BYTES));
-    // One round for each word, one for the length, and three to finalize.
-    for (int round = 0; round < wordCount + 4; round++) {
-      long word = 0;
-      if (round < 2) {
-        word = round == 0 ? firstWord : secondWord;
-      } else if (round < wordCount) {
-        word = id.getTextWord(round - 1);
-      } else if (round == wordCount) {
-        word = ((long) wordCount * Long.BYTES) << 56;
-      } else if (round == wordCount + 1) {
-        v2 ^= 0xFF;
-      }
+    SipState state = new SipState(key);
+    state.addWord(firstWord);
+    state.addWord(secondWord);
+    int idWordCount = 1;
+    for (; idWordCount * Long.BYTES < id.getTextLength(); idWordCount++) {
+      state.addWord(id.getTextWord(idWordCount));
+    }
+    return state.finishHash((1 + idWordCount) * Long.BYTES);
+  }
+
+  private static long truncateHash(long hash) {
+    return hash >>> (Long.SIZE - HASH_BITS);
+  }
+
+  /** The state of SipHash-1-3. It never escapes, so the compiler keeps it in registers. */
+  private static final class SipState {
+    private long v0;
+    private long v1;
+    private long v2;
+    private long v3;
+
+    SipState(HashKey key) {
+      v0 = key.firstWord() ^ 0x736F6D6570736575L;
+      v1 = key.secondWord() ^ 0x646F72616E646F6DL;
+      v2 = key.firstWord() ^ 0x6C7967656E657261L;
+      v3 = key.secondWord() ^ 0x7465646279746573L;
+    }
+
+    void addWord(long word) {
       v3 ^= word;
       v0 += v1;
       v1 = Long.rotateLeft(v1, 13) ^ v0;
@@ -104,10 +116,14 @@ public final class KeyHasher {
       v2 = Long.rotateLeft(v2, 32);
       v0 ^= word;
     }
-    return v0 ^ v1 ^ v2 ^ v3;
-  }
 
-  private static long truncateHash(long hash) {
-    return hash >>> (Long.SIZE - HASH_BITS);
+    long finishHash(int byteCount) {
+      addWord((long) byteCount << 56);
+      v2 ^= 0xFF;
+      addWord(0);
+      addWord(0);
+      addWord(0);
+      return v0 ^ v1 ^ v2 ^ v3;
+    }
   }
 }
