@@ -7,7 +7,6 @@ import com.rivanne.history.column.TableReader;
 import com.rivanne.history.column.TableWriter;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -20,9 +19,11 @@ final class FirmIdTable {
   /** The counter of a firm that is too high for the table. It never has an ID. */
   static final int NO_COUNTER = -1;
 
+  // The kinds of counter.
+  static final int NUMBER = 0;
+  static final int TEXT = 1;
+
   private static final int FIRM_LIMIT = 1 << 20;
-  private static final int NUMBER = 0;
-  private static final int TEXT = 1;
   private static final long NO_ID = 0;
 
   // The columns of a packed table, whose rows also have the ID.
@@ -54,7 +55,6 @@ final class FirmIdTable {
     return getCounter(firm, id.isNumber() ? NUMBER : TEXT);
   }
 
-  /** {@code kind} is 0 for a number and 1 for text. */
   static int getCounter(int firm, int kind) {
     return firm < FIRM_LIMIT ? 2 * firm + kind : NO_COUNTER;
   }
@@ -66,49 +66,46 @@ final class FirmIdTable {
   /**
    * Reads the first {@code count} counters into the CPU cache, and returns an arbitrary value. The
    * shorter a loop is, the more of its cache misses overlap.
+   *
+   * @param references is overwritten
    */
-  long preloadCounters(int[] counters, int count) {
+  long preloadCounters(int[] counters, int count, long[] references) {
     long[] numberRows = rows[NUMBER];
+    long[] textRows = rows[TEXT];
     long sum = 0;
-    int kinds = NUMBER;
+    int textCount = 0;
     for (int index = 0; index < count; index++) {
-      kinds |= counters[index];
-    }
-    if (kinds >= 0 && getKind(kinds) == NUMBER) {
-      // The counter of a numeric ID is also its offset.
-      for (int index = 0; index < count; index++) {
-        sum += counters[index] < numberRows.length ? numberRows[counters[index]] : 0;
+      int counter = counters[index];
+      int offset = getOffset(counter);
+      if (getKind(counter) == NUMBER) {
+        sum += offset < numberRows.length ? numberRows[offset] : 0;
+      } else if (offset >= 0 && offset < textRows.length) {
+        references[textCount++] = textRows[offset];
       }
-      return sum;
     }
-    for (int index = 0; index < count; index++) {
-      sum += getReference(counters[index]);
-    }
-    for (int index = 0; index < count; index++) {
-      sum += pool.preloadId(getReference(counters[index]));
-    }
-    return sum;
+    return textCount == 0 ? sum : sum + pool.preloadTexts(references, textCount);
   }
 
   /**
-   * Stores {@code number} and adds {@code addedBits} to the firm's word, if the number is above the
-   * stored one and the word has all of {@code requiredBits}, which must not be 0.
-   *
-   * @return the earlier word, or 0 if nothing was changed
+   * Returns the array with the reference of {@code counter} at {@link #getOffset}, and its word
+   * after that. It is valid until the next call. A number is its own reference.
    */
-  long raiseNumber(int firm, long number, long requiredBits, long addedBits) {
-    long[] row = rows[NUMBER];
-    if (firm >= row.length / 2) {
-      return 0;
-    }
-    int offset = 2 * firm;
-    long word = row[offset + 1];
-    if (number <= row[offset] || (word & requiredBits) != requiredBits) {
-      return 0;
-    }
-    row[offset] = number;
-    row[offset + 1] = word | addedBits;
-    return word;
+  long[] getWritableRows(int counter) {
+    long[] kindRows = rows[getKind(counter)];
+    return getOffset(counter) < kindRows.length ? kindRows : growRows(counter);
+  }
+
+  /**
+   * Compares the output of {@link ClientOrderId#copyTextWords} with the text behind {@code
+   * reference}, which may be 0.
+   */
+  boolean isTextAbove(long[] text, int textOffset, long reference) {
+    return reference == NO_ID || pool.compareText(text, textOffset, reference) > 0;
+  }
+
+  /** Replaces the text behind {@code reference}, which may be 0, and returns the new reference. */
+  long storeText(long[] text, int textOffset, long reference) {
+    return pool.storeText(text, textOffset, reference);
   }
 
   /** Compares {@code id} with the counter's ID. Every ID is above a counter that has none. */
@@ -134,11 +131,7 @@ final class FirmIdTable {
 
   void setId(int counter, ClientOrderId id) {
     int offset = getOffset(counter);
-    long[] row = rows[getKind(counter)];
-    if (offset >= row.length) {
-      row = Arrays.copyOf(row, offset + 2 + 2 * (offset / 16));
-      rows[getKind(counter)] = row;
-    }
+    long[] row = getWritableRows(counter);
     if (row[offset] < NO_ID) {
       pool.replaceText(row[offset], id);
     } else {
@@ -164,21 +157,6 @@ final class FirmIdTable {
         if (row[offset] != NO_ID) {
           visitor.visitCounter(offset + kind, row[offset + 1]);
         }
-      }
-    }
-  }
-
-  /** Sorts distinct counters into the order of {@link #visitCounters}. */
-  static void sortCounters(int[] counters) {
-    BitSet[] firmsByKind = {new BitSet(), new BitSet()};
-    for (int counter : counters) {
-      firmsByKind[getKind(counter)].set(getFirm(counter));
-    }
-    int count = 0;
-    for (int kind = NUMBER; kind <= TEXT; kind++) {
-      BitSet firms = firmsByKind[kind];
-      for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
-        counters[count++] = 2 * firm + kind;
       }
     }
   }
@@ -232,6 +210,13 @@ final class FirmIdTable {
     }
   }
 
+  private long[] growRows(int counter) {
+    int offset = getOffset(counter);
+    int kind = getKind(counter);
+    rows[kind] = Arrays.copyOf(rows[kind], offset + 2 + 2 * (offset / 16));
+    return rows[kind];
+  }
+
   private void writeTable(ByteWriter state) {
     state.writeVarInt(countIds());
     TableWriter table = new TableWriter(state, COLUMN_COUNT);
@@ -263,11 +248,11 @@ final class FirmIdTable {
     return offset >= 0 && offset < row.length ? row[offset + field] : 0;
   }
 
-  private static int getKind(int counter) {
+  static int getKind(int counter) {
     return counter & 1;
   }
 
-  private static int getOffset(int counter) {
+  static int getOffset(int counter) {
     return counter & ~1;
   }
 }

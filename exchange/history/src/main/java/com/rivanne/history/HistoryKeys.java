@@ -10,10 +10,8 @@ import com.rivanne.protocol.ClientOrderId;
  * shard's event loop.
  */
 final class HistoryKeys {
-  // A record's first word is the firm and the instrument of a request's own ID, or one of these.
-  private static final long ORDER_KEY = -1;
-  private static final long BLOCK_START = -2;
-  // Its second word is the number, the complement of the text's offset, or the order's sequence.
+  // A record is a KeyHasher scope, and then the ID's number, the complement of its text's offset, or
+  // the order's sequence.
   private static final int RECORD_WORDS = 2;
   private static final int TEXT_WORDS = ClientOrderId.TEXT_WORD_COUNT;
   private static final int WORDS_PER_CACHE_LINE = 8;
@@ -28,12 +26,17 @@ final class HistoryKeys {
   private long[] texts = {};
   private int wordCount;
   private int textWordCount;
-  // The number of BLOCK_START records.
+  private final int[] blockStartOffsets = new int[Span.MAX_BLOCK_COUNT];
   private int blockStartCount;
-  private final int[] counters = new int[GROUP_SIZE];
-  private final ClientOrderId id = new ClientOrderId();
+  // False while no block has started since the last check that found no backlog.
+  private boolean backlogCheckDue = true;
 
-  // Only written, so that the compiler cannot remove the loads of preloadGroup.
+  // For the records of one group, their counters and later the offsets of the indexed ones.
+  private final int[] groupValues = new int[GROUP_SIZE];
+  private final long[] textReferences = new long[GROUP_SIZE];
+  private final ClientOrderId textId = new ClientOrderId();
+
+  // Only written, so that the compiler cannot remove the loads of preloadRows.
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
@@ -62,7 +65,10 @@ final class HistoryKeys {
 
   /** Returns whether the log's writer or the index's merges are too far behind. */
   boolean isBacklogged() {
-    return log.isBacklogged() || index.isBacklogged();
+    if (backlogCheckDue) {
+      backlogCheckDue = log.isBacklogged() || index.isBacklogged();
+    }
+    return backlogCheckDue;
   }
 
   /** Runs on a worker once all others are idle, and discards the buffer. */
@@ -78,7 +84,7 @@ final class HistoryKeys {
   /** Notes the ID that a request in the open block carries. */
   void addOwnId(int firm, int instrumentId, ClientOrderId ownId) {
     long value = ownId.isNumber() ? ownId.getNumber() : storeText(ownId);
-    appendRecord(((long) firm << Integer.SIZE) | Integer.toUnsignedLong(instrumentId), value);
+    appendRecord(KeyHasher.getScope(firm, instrumentId), value);
   }
 
   /** Notes an ID that a cancel in the open block has used up. */
@@ -91,7 +97,7 @@ final class HistoryKeys {
   /** Lists the open block under an order, unless a query reads that block anyway. */
   void addOrderKey(long orderSequence, long acceptanceBlock) {
     if (index.needsOrderEntry(acceptanceBlock, log.getOpenBlockNumber())) {
-      appendRecord(ORDER_KEY, orderSequence);
+      appendRecord(KeyHasher.ORDER_SCOPE, orderSequence);
     }
   }
 
@@ -102,15 +108,15 @@ final class HistoryKeys {
    */
   void onBlockStart(boolean startsDay) {
     long block = log.getOpenBlockNumber();
-    if (startsDay || risingIds.startsSpan(block)) {
+    backlogCheckDue = true;
+    if (startsDay || risingIds.startsSpan(block) || blockStartCount == blockStartOffsets.length) {
       flushRecords(block - 1);
       risingIds.onBlockStart(block);
       if (!startsDay) {
         rotateFullTable(block);
       }
     } else {
-      blockStartCount++;
-      appendRecord(BLOCK_START, 0);
+      blockStartOffsets[blockStartCount++] = wordCount;
     }
   }
 
@@ -134,12 +140,12 @@ final class HistoryKeys {
     return sum;
   }
 
-  private long storeText(ClientOrderId textId) {
+  private long storeText(ClientOrderId id) {
     if (texts.length == 0) {
       texts = new long[records.length / RECORD_WORDS * TEXT_WORDS];
     }
     int offset = textWordCount;
-    textId.copyTextWords(texts, offset);
+    id.copyTextWords(texts, offset);
     textWordCount = offset + TEXT_WORDS;
     return ~offset;
   }
@@ -155,7 +161,7 @@ final class HistoryKeys {
   }
 
   private void flushIfAny() {
-    if (wordCount > 0) {
+    if (wordCount + blockStartCount > 0) {
       flushRecords(log.getOpenBlockNumber());
     }
   }
@@ -163,50 +169,66 @@ final class HistoryKeys {
   /** Empties the buffer, whose last record is of {@code lastBlock}. */
   private void flushRecords(long lastBlock) {
     long block = lastBlock - blockStartCount;
-    for (int offset = 0; offset < wordCount; offset += GROUP_SIZE * RECORD_WORDS) {
-      int endOffset = Math.min(wordCount, offset + GROUP_SIZE * RECORD_WORDS);
-      preloadGroup(offset, endOffset);
-      block = flushGroup(offset, endOffset, block);
+    int offset = 0;
+    for (int start = 0; start < blockStartCount; start++) {
+      flushBlock(offset, blockStartOffsets[start], block);
+      offset = blockStartOffsets[start];
+      rotateFullTable(++block);
     }
+    flushBlock(offset, wordCount, block);
     wordCount = 0;
     textWordCount = 0;
     blockStartCount = 0;
   }
 
-  private void preloadGroup(int firstOffset, int endOffset) {
-    int count = 0;
-    for (int offset = firstOffset; offset < endOffset; offset += RECORD_WORDS) {
-      // The other records preload firm 0.
-      int firm = Math.max(0, (int) (records[offset] >> Integer.SIZE));
-      counters[count++] = FirmIdTable.getCounter(firm, (int) (records[offset + 1] >>> 63));
+  private void flushBlock(int firstOffset, int endOffset, long block) {
+    for (int offset = firstOffset; offset < endOffset; offset += GROUP_SIZE * RECORD_WORDS) {
+      int groupEndOffset = Math.min(endOffset, offset + GROUP_SIZE * RECORD_WORDS);
+      preloadRows(offset, groupEndOffset);
+      addIndexEntries(addOwnIds(offset, groupEndOffset, block), block);
     }
-    loadSink = risingIds.getHighestIds().preloadCounters(counters, count);
   }
 
-  /** Returns the block of the last record. */
-  private long flushGroup(int firstOffset, int endOffset, long firstBlock) {
-    KeyHasher hasher = getHasher();
-    long block = firstBlock;
+  private void preloadRows(int firstOffset, int endOffset) {
+    int count = 0;
     for (int offset = firstOffset; offset < endOffset; offset += RECORD_WORDS) {
-      long scope = records[offset];
+      // An order's record preloads firm 0.
+      int firm = Math.max(0, (int) (records[offset] >> Integer.SIZE));
+      int kind = (int) (records[offset + 1] >>> (Long.SIZE - 1));
+      groupValues[count++] = FirmIdTable.getCounter(firm, kind);
+    }
+    loadSink = risingIds.getHighestIds().preloadCounters(groupValues, count, textReferences);
+  }
+
+  /** Lists the offsets of the records that need an index entry, and returns their number. */
+  private int addOwnIds(int firstOffset, int endOffset, long block) {
+    int count = 0;
+    for (int offset = firstOffset; offset < endOffset; offset += RECORD_WORDS) {
+      int firm = (int) (records[offset] >> Integer.SIZE);
       long value = records[offset + 1];
-      if (scope >= 0) {
-        int firm = (int) (scope >>> Integer.SIZE);
-        if (value > 0) {
-          id.setNumber(value);
-        } else {
-          id.setTextWords(texts, (int) ~value);
-        }
-        if (!risingIds.addOwnId(firm, id, block)) {
-          index.addEntry(hasher.hashRequestKey(firm, (int) scope, id), block);
-        }
-      } else if (scope == ORDER_KEY) {
-        index.addEntry(hasher.hashOrderKey(value), block);
+      groupValues[count] = offset;
+      if (firm < 0) {
+        count++;
+      } else if (value > 0) {
+        count += risingIds.addOwnNumber(firm, value, block);
       } else {
-        rotateFullTable(++block);
+        count += risingIds.addOwnText(firm, texts, (int) ~value, block);
       }
     }
-    return block;
+    return count;
+  }
+
+  private void addIndexEntries(int count, long block) {
+    KeyHasher hasher = getHasher();
+    for (int position = 0; position < count; position++) {
+      long scope = records[groupValues[position]];
+      long value = records[groupValues[position] + 1];
+      index.addEntry(
+          value > 0
+              ? hasher.hashNumericKey(scope, value)
+              : hasher.hashTextKey(scope, textId.setTextWords(texts, (int) ~value)),
+          block);
+    }
   }
 
   private void rotateFullTable(long nextBlock) {

@@ -28,6 +28,7 @@ final class RisingIds {
   // A full streak that has produced an unindexed ID.
   private static final long UNINDEXED = HAS_RANGE | LATER_STREAK_LENGTH;
   private static final int BLOCKS_SHIFT = Long.SIZE - Span.MAX_BLOCK_COUNT;
+  private static final long EVEN_BITS = 0x5555_5555_5555_5555L;
 
   private final EventLog log;
   private final SpanLog spans;
@@ -36,11 +37,12 @@ final class RisingIds {
   private final FirmIdTable lowestUnindexedIds = new FirmIdTable();
   // Valid while the counter is not UNINDEXED, in which case its highest ID is the bound.
   private final FirmIdTable highestUnindexedIds = new FirmIdTable();
-  // The counters with an unindexed ID in the open span. A bitmap would cost a cache miss an ID.
-  private int[] spanCounters = new int[16];
-  private int spanCounterCount;
+  // A bit for each counter with an unindexed ID in the open span.
+  private long[] spanCounterBits = {};
+  private final ClientOrderId changedId = new ClientOrderId();
+  // 0 while all IDs are indexed.
+  private long streakIncrement;
   private long spanFirstBlock;
-  private boolean enabled;
 
   // Only written, so that the compiler cannot remove the loads of startNextSpan.
   @SuppressWarnings("UnusedVariable")
@@ -53,12 +55,12 @@ final class RisingIds {
 
   /** Starts to leave IDs unindexed. Cluster version 1 indexes all. */
   void enableOmission() {
-    enabled = true;
+    streakIncrement = 1;
     spanFirstBlock = log.getOpenBlockNumber() - log.getOpenBlockNumber() % spans.getBlocksPerSpan();
   }
 
   boolean startsSpan(long block) {
-    return enabled && block % spans.getBlocksPerSpan() == 0;
+    return streakIncrement > 0 && block % spans.getBlocksPerSpan() == 0;
   }
 
   /** Stores the open span if {@code block}, which has just been opened, is beyond it. */
@@ -73,39 +75,44 @@ final class RisingIds {
   }
 
   /**
-   * Notes the ID that a request in {@code block} of the open span carries.
+   * Notes the numeric ID that a request in {@code block} of the open span carries.
    *
-   * @return false if the caller must add it to the index
+   * @return 1 if the caller must add it to the index, and otherwise 0
    */
-  boolean addOwnId(int firm, ClientOrderId id, long block) {
-    long blockBit = 1L << (BLOCKS_SHIFT + block - spanFirstBlock);
-    // Most IDs are numbers that extend a full streak. The number of a text ID is 0.
-    long word = highestIds.raiseNumber(firm, id.getNumber(), UNINDEXED, blockBit);
-    if (word == 0) {
-      return addOtherOwnId(firm, id, blockBit);
+  int addOwnNumber(int firm, long number, long block) {
+    int counter = FirmIdTable.getCounter(firm, FirmIdTable.NUMBER);
+    if (counter == FirmIdTable.NO_COUNTER) {
+      return 1;
     }
-    addSpanCounter(FirmIdTable.getCounter(firm, id), word >>> BLOCKS_SHIFT);
-    return true;
+    long[] rows = highestIds.getWritableRows(2 * firm);
+    int offset = 2 * firm;
+    long highest = rows[offset];
+    long risingMask = (highest - number) >> (Long.SIZE - 1);
+    long word = rows[offset + 1];
+    if (changesRange(word, risingMask)) {
+      word = changeRange(counter, word, changedId.setNumber(number));
+    }
+    rows[offset] = highest + ((number - highest) & risingMask);
+    return storeNextWord(rows, counter, word, risingMask, block);
   }
 
-  private boolean addOtherOwnId(int firm, ClientOrderId id, long blockBit) {
-    int counter = FirmIdTable.getCounter(firm, id);
-    if (!highestIds.isAbove(counter, id)) {
-      endStreak(counter);
-      return false;
+  /** As {@link #addOwnNumber}, for the output of {@link ClientOrderId#copyTextWords}. */
+  int addOwnText(int firm, long[] text, int textOffset, long block) {
+    int counter = FirmIdTable.getCounter(firm, FirmIdTable.TEXT);
+    if (counter == FirmIdTable.NO_COUNTER) {
+      return 1;
     }
-    highestIds.setId(counter, id);
-    long word = highestIds.getWord(counter);
-    if ((word & UNINDEXED) != UNINDEXED) {
-      word = enabled ? extendStreak(counter, id, word) : word;
-      if ((word & UNINDEXED) != UNINDEXED) {
-        highestIds.setWord(counter, word);
-        return false;
-      }
+    long[] rows = highestIds.getWritableRows(counter);
+    int offset = FirmIdTable.getOffset(counter);
+    long risingMask = highestIds.isTextAbove(text, textOffset, rows[offset]) ? -1 : 0;
+    long word = rows[offset + 1];
+    if (changesRange(word, risingMask)) {
+      word = changeRange(counter, word, changedId.setTextWords(text, textOffset));
     }
-    highestIds.setWord(counter, word | blockBit);
-    addSpanCounter(counter, word >>> BLOCKS_SHIFT);
-    return true;
+    if (risingMask != 0) {
+      rows[offset] = highestIds.storeText(text, textOffset, rows[offset]);
+    }
+    return storeNextWord(rows, counter, word, risingMask, block);
   }
 
   /** Notes an ID that a cancel has used up, which the caller adds to the index. */
@@ -156,7 +163,7 @@ final class RisingIds {
   /** Copies the state, and returns its encoder for any thread. */
   Consumer<ByteWriter> captureState() {
     Consumer<ByteWriter> highest = highestIds.captureState();
-    if (!enabled) {
+    if (streakIncrement == 0) {
       return highest;
     }
     long capturedFirstBlock = spanFirstBlock;
@@ -167,16 +174,16 @@ final class RisingIds {
   }
 
   void restoreState(ByteReader state, boolean omissionEnabled, boolean packed) {
-    enabled = omissionEnabled;
-    restoreTable(highestIds, state, packed, /* withWords= */ enabled);
-    if (enabled) {
+    streakIncrement = omissionEnabled ? 1 : 0;
+    restoreTable(highestIds, state, packed, /* withWords= */ omissionEnabled);
+    if (omissionEnabled) {
       restoreTable(lowestUnindexedIds, state, packed, /* withWords= */ true);
       restoreTable(highestUnindexedIds, state, packed, /* withWords= */ false);
       spanFirstBlock = state.readVarLong();
       highestIds.visitCounters(
           (counter, word) -> {
             if (word >>> BLOCKS_SHIFT != 0) {
-              addSpanCounter(counter, 0);
+              addSpanCounter(counter, -1);
             }
           });
     }
@@ -191,12 +198,38 @@ final class RisingIds {
     }
   }
 
-  private long extendStreak(int counter, ClientOrderId id, long word) {
-    if ((word & HAS_RANGE) != 0 || (word & STREAK_MASK) < FIRST_STREAK_LENGTH) {
-      return word + 1;
+  /** Returns whether an ID is its counter's first unindexed one, or ends a full streak. */
+  private static boolean changesRange(long word, long risingMask) {
+    return (word & UNINDEXED) == UNINDEXED + ((FIRST_STREAK_LENGTH - UNINDEXED) & risingMask);
+  }
+
+  /** Stores a bound of the unindexed range after {@link #changesRange}, and returns the word. */
+  private long changeRange(int counter, long word, ClientOrderId id) {
+    if ((word & HAS_RANGE) != 0) {
+      endStreak(counter);
+      return highestIds.getWord(counter);
     }
     lowestUnindexedIds.setId(counter, id);
     return word | UNINDEXED;
+  }
+
+  /**
+   * Extends or ends the counter's streak, and returns 1 if the ID needs an index entry. It has no
+   * branch on either, because the firms of successive requests differ unpredictably.
+   */
+  private int storeNextWord(long[] rows, int counter, long word, long risingMask, long block) {
+    long increment = streakIncrement & ~getUnindexedMask(word);
+    long nextWord = word + (increment & risingMask) - (word & STREAK_MASK & ~risingMask);
+    long unindexedMask = getUnindexedMask(nextWord);
+    long blockBit = 1L << (BLOCKS_SHIFT + block - spanFirstBlock);
+    rows[FirmIdTable.getOffset(counter) + 1] = nextWord | (blockBit & unindexedMask);
+    addSpanCounter(counter, unindexedMask);
+    return 1 + (int) unindexedMask;
+  }
+
+  /** Returns -1 if {@code word} is UNINDEXED, and otherwise 0. */
+  private static long getUnindexedMask(long word) {
+    return (UNINDEXED - 1 - (word & UNINDEXED)) >> (Long.SIZE - 1);
   }
 
   private void endStreak(int counter) {
@@ -217,30 +250,46 @@ final class RisingIds {
         : spanFirstBlock + Long.SIZE - 1 - Long.numberOfLeadingZeros(blockMask);
   }
 
-  /** Lists the counter if {@code earlierBlockMask} is 0, without a branch on that. */
-  private void addSpanCounter(int counter, long earlierBlockMask) {
-    if (spanCounterCount == spanCounters.length) {
-      spanCounters = Arrays.copyOf(spanCounters, 2 * spanCounterCount);
+  /** Adds the counter to the open span if {@code mask} is -1, and not if it is 0. */
+  private void addSpanCounter(int counter, long mask) {
+    int index = counter >>> 6;
+    if (index >= spanCounterBits.length) {
+      spanCounterBits = Arrays.copyOf(spanCounterBits, index + 1 + index / 8);
     }
-    spanCounters[spanCounterCount] = counter;
-    spanCounterCount += (int) ((earlierBlockMask - 1) >>> (Long.SIZE - 1));
+    spanCounterBits[index] |= (1L << counter) & mask;
+  }
+
+  /** Empties the set of the open span's counters, and returns them by kind and then by firm. */
+  private int[] takeSpanCounters() {
+    int[] counters = new int[Arrays.stream(spanCounterBits).mapToInt(Long::bitCount).sum()];
+    int count = 0;
+    for (int kind = FirmIdTable.NUMBER; kind <= FirmIdTable.TEXT; kind++) {
+      for (int index = 0; index < spanCounterBits.length; index++) {
+        for (long bits = spanCounterBits[index] & (EVEN_BITS << kind); bits != 0; bits &= bits - 1) {
+          counters[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        }
+      }
+    }
+    Arrays.fill(spanCounterBits, 0);
+    return counters;
   }
 
   private void startNextSpan() {
-    int[] counters = Arrays.copyOf(spanCounters, spanCounterCount);
-    spanCounterCount = 0;
-    FirmIdTable.sortCounters(counters);
-    loadSink =
-        highestIds.preloadCounters(counters, counters.length)
-            + lowestUnindexedIds.preloadCounters(counters, counters.length);
-    for (int counter : counters) {
-      lowestUnindexedIds.setWord(counter, getLastBlock(counter, highestIds.getWord(counter)));
+    int[] counters = takeSpanCounters();
+    long[] values = new long[counters.length];
+    loadSink = highestIds.preloadCounters(counters, counters.length, values);
+    // A loop of its own, so that the misses in the second table overlap.
+    for (int index = 0; index < counters.length; index++) {
+      int counter = counters[index];
+      long word = highestIds.getWord(counter);
+      values[index] = word >>> BLOCKS_SHIFT;
+      loadSink += lowestUnindexedIds.getWord(counter);
+      lowestUnindexedIds.setWord(counter, getLastBlock(counter, word));
+      highestIds.setWord(counter, word & UNINDEXED);
     }
     Span.Builder span = new Span.Builder(spans.getPageCount(), counters.length);
-    for (int counter : counters) {
-      long word = highestIds.getWord(counter);
-      span.addCounter(counter, highestIds.getId(counter), word >>> BLOCKS_SHIFT);
-      highestIds.setWord(counter, word & UNINDEXED);
+    for (int index = 0; index < counters.length; index++) {
+      span.addCounter(counters[index], highestIds.getId(counters[index]), values[index]);
     }
     spans.appendSpan(span.build(spanFirstBlock));
     spanFirstBlock = log.getOpenBlockNumber();

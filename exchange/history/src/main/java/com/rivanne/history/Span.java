@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * blocks = (offset + 128)* offset | 127 mask:i64
  * </pre>
  *
- * @param pages the rows by firm modulo their number
+ * @param pages the rows by firm modulo their number, which is a power of two
  */
 record Span(long firstBlock, List<byte[]> pages) {
   static final int MAX_BLOCK_COUNT = 56;
@@ -33,7 +33,7 @@ record Span(long firstBlock, List<byte[]> pages) {
   record Row(Blocks blocks, boolean reachesId) {}
 
   static int getPage(int counter, int pageCount) {
-    return FirmIdTable.getFirm(counter) % pageCount;
+    return FirmIdTable.getFirm(counter) & (pageCount - 1);
   }
 
   /** Returns null if the counter has no unindexed ID in the span of {@code page}. */
@@ -57,7 +57,8 @@ record Span(long firstBlock, List<byte[]> pages) {
 
   /** Numbers the counters of a page densely. */
   private static int getRank(int counter, int pageCount) {
-    return FirmIdTable.getFirm(counter) / pageCount * 2 + counter % 2;
+    return 2 * (FirmIdTable.getFirm(counter) >>> Integer.numberOfTrailingZeros(pageCount))
+ + FirmIdTable.getKind(counter);
   }
 
   private static long readBlocks(ByteReader reader) {

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * on these functions, so they must never change.
  */
 public final class KeyHasher {
-  static final int HASH_BITS = 40;
+  public static final long ORDER_SCOPE = -1;
 
-  private static final ClientOrderId NO_TEXT = new ClientOrderId();
+  static final int HASH_BITS = 40;
 
   private final long seed;
 
@@ -45,43 +45,60 @@ public final class KeyHasher {
     return (hash & 1) == 0;
   }
 
+  /** Returns the part of a request's key before its ID. It is never negative. */
+  public static long getScope(int firm, int instrumentId) {
+    return ((long) firm << Integer.SIZE) + instrumentId;
+  }
+
   public long hashRequestKey(int firm, int instrumentId, ClientOrderId id) {
-    long scope = ((long) firm << Integer.SIZE) + instrumentId;
-    long hash =
-        key == null
-            ? id.computeHash(BitMixer.mixBits(seed ^ scope))
-            : computeSipHash(
-                key, scope, id.getTextLength() == 0 ? id.getNumber() : id.getTextWord(0), id);
-    return truncateHash(hash) & ~1L;
+    long scope = getScope(firm, instrumentId);
+    return id.getTextLength() == 0 ? hashNumericKey(scope, id.getNumber()) : hashTextKey(scope, id);
   }
 
   public long hashOrderKey(long orderSequence) {
+    return hashNumericKey(ORDER_SCOPE, orderSequence);
+  }
+
+  /** Hashes the key of a numeric ID or, in {@link #ORDER_SCOPE}, of an order's sequence. */
+  public long hashNumericKey(long scope, long number) {
+    long orderMask = scope >> (Long.SIZE - 1);
     long hash =
         key == null
-            ? BitMixer.mixBits(seed + orderSequence)
-            : computeSipHash(key, 0, orderSequence, NO_TEXT);
-    return truncateHash(hash) | 1;
+            ? BitMixer.mixBits((scope < 0 ? seed : BitMixer.mixBits(seed ^ scope)) + number)
+            : computeSipHash(key, scope & ~orderMask, number);
+    return (truncateHash(hash) & ~1L) - orderMask;
+  }
+
+  public long hashTextKey(long scope, ClientOrderId id) {
+    long hash =
+        key == null ? id.computeHash(BitMixer.mixBits(seed ^ scope)) : computeSipHash(key, scope, id);
+    return truncateHash(hash) & ~1L;
   }
 
   /** No request has a negative scope. */
   private static MemoryKeyHasher deriveMemoryHasher(HashKey key) {
     return new MemoryKeyHasher(
-        computeSipHash(key, -1, 0, NO_TEXT),
-        computeSipHash(key, -1, 1, NO_TEXT),
-        computeSipHash(key, -1, 2, NO_TEXT));
+        computeSipHash(key, -1, 0),
+        computeSipHash(key, -1, 1),
+        computeSipHash(key, -1, 2));
   }
 
-  /** Hashes two little-endian words, followed by the text words of {@code id} after its first. */
-  private static long computeSipHash(
-      HashKey key, long firstWord, long secondWord, ClientOrderId id) {
+  /** Hashes two little-endian words. */
+  private static long computeSipHash(HashKey key, long firstWord, long secondWord) {
     SipState state = new SipState(key);
     state.addWord(firstWord);
     state.addWord(secondWord);
-    int idWordCount = 1;
-    for (; idWordCount * Long.BYTES < id.getTextLength(); idWordCount++) {
-      state.addWord(id.getTextWord(idWordCount));
+    return state.finishHash(2 * Long.BYTES);
+  }
+
+  private static long computeSipHash(HashKey key, long firstWord, ClientOrderId text) {
+    SipState state = new SipState(key);
+    state.addWord(firstWord);
+    int wordCount = Math.ceilDiv(text.getTextLength(), Long.BYTES);
+    for (int word = 0; word < wordCount; word++) {
+      state.addWord(text.getTextWord(word));
     }
-    return state.finishHash((1 + idWordCount) * Long.BYTES);
+    return state.finishHash((1 + wordCount) * Long.BYTES);
   }
 
   private static long truncateHash(long hash) {
