@@ -43,24 +43,44 @@ public final class ClientOrderIdPool {
   }
 
   /**
-   * Stores the output of {@link ClientOrderId#copyTextWords}, and returns its reference.
+   * Stores the first {@code wordCount} words of {@link ClientOrderId#copyTextWords}, which are all
+   * that are not 0, and returns their reference.
    *
    * @param reference the text to overwrite, or 0
    */
-  public long storeText(long[] text, int offset, long reference) {
+  public long storeText(long[] text, int offset, int wordCount, long reference) {
     int index = reference == 0 ? texts.allocateRecord() : (int) ~reference;
     long[] page = texts.getWritablePage(index);
     int recordOffset = texts.getOffset(index);
     for (int word = 0; word < TEXT_WORD_COUNT; word++) {
-      page[recordOffset + word] = text[offset + word];
+      page[recordOffset + word] = word < wordCount ? text[offset + word] : 0;
     }
     return ~index;
   }
 
-  /** Compares the output of {@link ClientOrderId#copyTextWords} with a stored text. */
-  public int compareText(long[] text, int offset, long reference) {
+  /** Compares a text as {@link #storeText} takes it with a stored one, in the order of IDs. */
+  public int compareText(long[] text, int offset, int wordCount, long reference) {
     int index = (int) ~reference;
-    return compareTexts(text, offset, texts.getPage(index), texts.getOffset(index));
+    long[] page = texts.getPage(index);
+    int recordOffset = texts.getOffset(index);
+    if (wordCount < TEXT_WORD_COUNT && page[recordOffset + wordCount] != 0) {
+      return -1;
+    }
+    int lengthOrder =
+        countPaddingBytes(page[recordOffset + wordCount - 1])
+            - countPaddingBytes(text[offset + wordCount - 1]);
+    if (lengthOrder != 0) {
+      return lengthOrder;
+    }
+    // No branch depends on the first word that differs, which is unpredictable.
+    int order = 0;
+    for (int word = 0; word < TEXT_WORD_COUNT && word < wordCount; word++) {
+      // Characters are below 128, so the difference cannot overflow.
+      long difference =
+          Long.reverseBytes(text[offset + word]) - Long.reverseBytes(page[recordOffset + word]);
+      order = 2 * order + Long.signum(difference);
+    }
+    return order;
   }
 
   /** Compares the text {@code id} with the text behind {@code reference}. */
@@ -83,15 +103,6 @@ public final class ClientOrderIdPool {
     return reference < 0 ? texts.preloadRecord((int) ~reference) : 0;
   }
 
-  /** As {@link #preloadId}, for the first {@code count} references, which are text or 0. */
-  public long preloadTexts(long[] references, int count) {
-    long sum = 0;
-    for (int position = 0; position < count; position++) {
-      sum += texts.preloadRecord(Math.max(RecordPool.NONE, (int) ~references[position]));
-    }
-    return sum;
-  }
-
   /** Returns the largest number of texts that were ever stored at once. */
   public int getPeakTextCount() {
     return texts.getIndexLimit() - 1;
@@ -106,23 +117,6 @@ public final class ClientOrderIdPool {
   public Supplier<ClientOrderIdPool> captureCopy() {
     Supplier<RecordPool> capturedTexts = texts.captureCopy();
     return () -> new ClientOrderIdPool(capturedTexts.get());
-  }
-
-  /** Orders texts as {@link ClientOrderId} does. Characters are below 128, and padding is 0. */
-  private static int compareTexts(long[] first, int firstOffset, long[] second, int secondOffset) {
-    int order = 0;
-    for (int word = TEXT_WORD_COUNT - 1; word >= 0; word--) {
-      long firstWord = first[firstOffset + word];
-      long secondWord = second[secondOffset + word];
-      if (firstWord != secondWord) {
-        int lengthOrder = countPaddingBytes(secondWord) - countPaddingBytes(firstWord);
-        if (lengthOrder != 0) {
-          return lengthOrder;
-        }
-        order = Long.signum(Long.reverseBytes(firstWord) - Long.reverseBytes(secondWord));
-      }
-    }
-    return order;
   }
 
   private static int countPaddingBytes(long word) {

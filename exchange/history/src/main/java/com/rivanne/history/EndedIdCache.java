@@ -86,7 +86,7 @@ final class EndedIdCache {
   long preloadEnd(int keyCount) {
     return current == null
         ? 0
-        : HistoryKeys.preloadWords(current.getWords(), current.getEndOffset(), 2 * keyCount);
+        : CacheLines.preloadWords(current.getWords(), current.getEndOffset(), 2 * keyCount);
   }
 
   void addId(int firm, int instrumentId, ClientOrderId id) {

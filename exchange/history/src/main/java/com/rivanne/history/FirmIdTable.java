@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * One client order ID and one word for each counter. A firm has two counters, because its numeric
- * and its text IDs are ranked separately. A counter's ID and word share a cache line. Not
+ * and its text IDs are ranked separately. A counter's ID and word are adjacent. Not
  * thread-safe.
  */
 final class FirmIdTable {
@@ -35,6 +35,10 @@ final class FirmIdTable {
   // For each kind of ID, the reference and then the word of each firm.
   private final long[][] rows;
   private final ClientOrderId storedId = new ClientOrderId();
+
+  // Only written, so that the compiler cannot remove the loads that preload.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
 
   /** Receives a counter that has an ID. */
   interface CounterVisitor {
@@ -63,27 +67,48 @@ final class FirmIdTable {
     return counter >>> 1;
   }
 
-  /**
-   * Reads the first {@code count} counters into the CPU cache, and returns an arbitrary value. The
-   * shorter a loop is, the more of its cache misses overlap.
-   *
-   * @param references is overwritten
-   */
-  long preloadCounters(int[] counters, int count, long[] references) {
+  /** Reads the counters of some records into the CPU cache. */
+  void preloadRecords(KeyRecords records, int firstOffset, int endOffset) {
+    // The shorter a loop is, the more of its cache misses overlap.
+    long[] words = records.words;
     long[] numberRows = rows[NUMBER];
-    long[] textRows = rows[TEXT];
     long sum = 0;
-    int textCount = 0;
-    for (int index = 0; index < count; index++) {
-      int counter = counters[index];
-      int offset = getOffset(counter);
-      if (getKind(counter) == NUMBER) {
-        sum += offset < numberRows.length ? numberRows[offset] : 0;
-      } else if (offset >= 0 && offset < textRows.length) {
-        references[textCount++] = textRows[offset];
+    if (!records.hasText()) {
+      for (int offset = firstOffset; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
+        sum += preloadRow(numberRows, KeyRecords.getRowOffset(words[offset]));
       }
+      loadSink = sum;
+      return;
     }
-    return textCount == 0 ? sum : sum + pool.preloadTexts(references, textCount);
+    for (int offset = firstOffset; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
+      sum += preloadRow(getRecordRows(words, offset), KeyRecords.getRowOffset(words[offset]));
+    }
+    for (int offset = firstOffset; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
+      int row = KeyRecords.getRowOffset(words[offset]);
+      sum += pool.preloadId(getValue(getRecordRows(words, offset), row));
+      long value = words[offset + 1];
+      sum += records.texts[KeyRecords.getTextOffset(value & (value >> (Long.SIZE - 1)))];
+    }
+    loadSink = sum;
+  }
+
+  /** Reads the first {@code count} counters into the CPU cache. */
+  void preloadCounters(int[] counters, int count) {
+    long sum = 0;
+    int kinds = NUMBER;
+    for (int index = 0; index < count; index++) {
+      sum += preloadRow(rows[getKind(counters[index])], getOffset(counters[index]));
+      kinds |= counters[index];
+    }
+    for (int index = 0; index < count && getKind(kinds) == TEXT; index++) {
+      sum += pool.preloadId(getReference(counters[index]));
+    }
+    loadSink = sum;
+  }
+
+  /** As {@link #getWritableRows} for numeric counters, as far as they have rows. */
+  long[] getNumberRows() {
+    return rows[NUMBER];
   }
 
   /**
@@ -96,16 +121,16 @@ final class FirmIdTable {
   }
 
   /**
-   * Compares the output of {@link ClientOrderId#copyTextWords} with the text behind {@code
-   * reference}, which may be 0.
+   * Stores a text of {@code wordCount} words in an existing row, and returns true, if it is above
+   * the row's.
    */
-  boolean isTextAbove(long[] text, int textOffset, long reference) {
-    return reference == NO_ID || pool.compareText(text, textOffset, reference) > 0;
-  }
-
-  /** Replaces the text behind {@code reference}, which may be 0, and returns the new reference. */
-  long storeText(long[] text, int textOffset, long reference) {
-    return pool.storeText(text, textOffset, reference);
+  boolean raiseText(int row, long[] text, int offset, int wordCount) {
+    long reference = rows[TEXT][row];
+    if (reference != NO_ID && pool.compareText(text, offset, wordCount, reference) <= 0) {
+      return false;
+    }
+    rows[TEXT][row] = pool.storeText(text, offset, wordCount, reference);
+    return true;
   }
 
   /** Compares {@code id} with the counter's ID. Every ID is above a counter that has none. */
@@ -242,10 +267,23 @@ final class FirmIdTable {
     return getField(counter, 0);
   }
 
+  private long[] getRecordRows(long[] words, int offset) {
+    return rows[(int) (words[offset + 1] >>> (Long.SIZE - 1))];
+  }
+
+  /** Reads both words, because an array's alignment lets a row straddle two cache lines. */
+  private static long preloadRow(long[] kindRows, int offset) {
+    // Any row serves for one that does not exist, which saves an unpredictable branch.
+    int row = offset & ~(offset >> (Integer.SIZE - 1));
+    return row < kindRows.length ? kindRows[row] + kindRows[row + 1] : 0;
+  }
+
   private long getField(int counter, int field) {
-    long[] row = rows[getKind(counter)];
-    int offset = getOffset(counter);
-    return offset >= 0 && offset < row.length ? row[offset + field] : 0;
+    return getValue(rows[getKind(counter)], getOffset(counter) + field);
+  }
+
+  private static long getValue(long[] kindRows, int offset) {
+    return offset >= 0 && offset < kindRows.length ? kindRows[offset] : 0;
   }
 
   static int getKind(int counter) {

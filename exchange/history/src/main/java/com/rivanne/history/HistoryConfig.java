@@ -46,7 +46,7 @@ public record HistoryConfig(
           new HistoryLayout(10, 4 << 20, 12, 7, 2, 2, 3, 15, 0), 8, 16, 256, 8, 256, 4096, 1 << 16);
 
   // Measured with DEFAULT and text IDs. It includes the index's tables and the replica's log.
-  private static final long HEAP_BYTES_PER_CACHED_SEQUENCE = 72;
+  private static final long HEAP_BYTES_PER_CACHED_SEQUENCE = 79;
 
   public HistoryConfig {
     if (blocksPerWrite < 1 || blocksPerWrite > maxUnwrittenBlockCount) {
@@ -69,7 +69,7 @@ public record HistoryConfig(
     return cachedBlockCount << layout.sequencesPerBlockLog2();
   }
 
-  /** Returns the number of records at which {@link HistoryKeys} flushes its buffer. */
+  /** Returns the number of keys that {@link HistoryKeys} buffers. */
   int getKeyBufferCapacity() {
     return Math.ceilDiv(getCachedSequenceCount(), 8);
   }

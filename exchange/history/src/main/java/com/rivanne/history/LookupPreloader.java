@@ -46,7 +46,7 @@ final class LookupPreloader {
       OrderRequest request = requests[position];
       counters[position] = FirmIdTable.getCounter(request.getFirm(), request.getClientOrderId());
     }
-    loadSink = highestIds.preloadCounters(counters, requestCount, hashes);
+    highestIds.preloadCounters(counters, requestCount);
     int count = 0;
     for (int position = 0; position < requestCount; position++) {
       lowPositions[count] = position;

@@ -33,7 +33,7 @@ final class RecentResults {
 
   /** Reads the slots of the next requests into the CPU cache, and returns an arbitrary value. */
   long preloadSlots(int requestCount) {
-    return HistoryKeys.preloadWords(
+    return CacheLines.preloadWords(
         results, (int) finishedCount & (results.length - 1), requestCount);
   }
 

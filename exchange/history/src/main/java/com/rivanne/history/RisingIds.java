@@ -37,16 +37,10 @@ final class RisingIds {
   private final FirmIdTable lowestUnindexedIds = new FirmIdTable();
   // Valid while the counter is not UNINDEXED, in which case its highest ID is the bound.
   private final FirmIdTable highestUnindexedIds = new FirmIdTable();
-  // A bit for each counter with an unindexed ID in the open span.
+  // A bit for each counter with an unindexed ID in the open span. It covers all that have a range.
   private long[] spanCounterBits = {};
-  private final ClientOrderId changedId = new ClientOrderId();
-  // 0 while all IDs are indexed.
-  private long streakIncrement;
   private long spanFirstBlock;
-
-  // Only written, so that the compiler cannot remove the loads of startNextSpan.
-  @SuppressWarnings("UnusedVariable")
-  private long loadSink;
+  private boolean enabled;
 
   RisingIds(EventLog log, SpanLog spans) {
     this.log = log;
@@ -55,12 +49,12 @@ final class RisingIds {
 
   /** Starts to leave IDs unindexed. Cluster version 1 indexes all. */
   void enableOmission() {
-    streakIncrement = 1;
+    enabled = true;
     spanFirstBlock = log.getOpenBlockNumber() - log.getOpenBlockNumber() % spans.getBlocksPerSpan();
   }
 
   boolean startsSpan(long block) {
-    return streakIncrement > 0 && block % spans.getBlocksPerSpan() == 0;
+    return enabled && block % spans.getBlocksPerSpan() == 0;
   }
 
   /** Stores the open span if {@code block}, which has just been opened, is beyond it. */
@@ -75,44 +69,79 @@ final class RisingIds {
   }
 
   /**
-   * Notes the numeric ID that a request in {@code block} of the open span carries.
+   * Notes the IDs among some records of {@code block}, which is in the open span.
    *
-   * @return 1 if the caller must add it to the index, and otherwise 0
+   * @param indexedOffsets receives the offsets of the records that the caller must add to the index
+   * @return the number of those records
    */
-  int addOwnNumber(int firm, long number, long block) {
-    int counter = FirmIdTable.getCounter(firm, FirmIdTable.NUMBER);
-    if (counter == FirmIdTable.NO_COUNTER) {
-      return 1;
+  int addOwnIds(
+      KeyRecords records, int firstOffset, int endOffset, long block, int[] indexedOffsets) {
+    long blockBit = 1L << (BLOCKS_SHIFT + block - spanFirstBlock);
+    long[] words = records.words;
+    int count = 0;
+    int offset = addStreakNumbers(words, firstOffset, endOffset, blockBit);
+    while (offset < endOffset) {
+      int firm = KeyRecords.getRowOffset(words[offset]) >> 1;
+      long value = words[offset + 1];
+      boolean unindexed =
+          firm >= 0
+              && (value > 0
+                  ? addNumber(firm, value, blockBit)
+                  : addText(firm, records.texts, value, blockBit));
+      if (!unindexed) {
+        indexedOffsets[count++] = offset;
+      }
+      offset = addStreakNumbers(words, offset + KeyRecords.RECORD_WORDS, endOffset, blockBit);
     }
-    long[] rows = highestIds.getWritableRows(2 * firm);
-    int offset = 2 * firm;
-    long highest = rows[offset];
-    long risingMask = (highest - number) >> (Long.SIZE - 1);
-    long word = rows[offset + 1];
-    if (changesRange(word, risingMask)) {
-      word = changeRange(counter, word, changedId.setNumber(number));
-    }
-    rows[offset] = highest + ((number - highest) & risingMask);
-    return storeNextWord(rows, counter, word, risingMask, block);
+    return count;
   }
 
-  /** As {@link #addOwnNumber}, for the output of {@link ClientOrderId#copyTextWords}. */
-  int addOwnText(int firm, long[] text, int textOffset, long block) {
-    int counter = FirmIdTable.getCounter(firm, FirmIdTable.TEXT);
+  /** Adds records while they are numbers that extend a full streak, and returns the next offset. */
+  private int addStreakNumbers(long[] words, int firstOffset, int endOffset, long blockBit) {
+    long[] rows = highestIds.getNumberRows();
+    long[] counterBits = spanCounterBits;
+    int offset = firstOffset;
+    for (; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
+      // The offset of a numeric counter is also the counter.
+      int row = KeyRecords.getRowOffset(words[offset]);
+      long value = words[offset + 1];
+      if (row < 0 || row >= rows.length || value <= rows[row] || !isUnindexed(rows[row + 1])) {
+        break;
+      }
+      rows[row] = value;
+      rows[row + 1] |= blockBit;
+      counterBits[row >>> 6] |= 1L << row;
+    }
+    return offset;
+  }
+
+  private boolean addNumber(int firm, long number, long blockBit) {
+    int counter = FirmIdTable.getCounter(firm, FirmIdTable.NUMBER);
     if (counter == FirmIdTable.NO_COUNTER) {
-      return 1;
+      return false;
     }
     long[] rows = highestIds.getWritableRows(counter);
-    int offset = FirmIdTable.getOffset(counter);
-    long risingMask = highestIds.isTextAbove(text, textOffset, rows[offset]) ? -1 : 0;
-    long word = rows[offset + 1];
-    if (changesRange(word, risingMask)) {
-      word = changeRange(counter, word, changedId.setTextWords(text, textOffset));
+    if (number <= rows[counter]) {
+      endStreak(counter, rows[counter + 1]);
+      return false;
     }
-    if (risingMask != 0) {
-      rows[offset] = highestIds.storeText(text, textOffset, rows[offset]);
+    rows[counter] = number;
+    return extendStreak(rows, counter, blockBit);
+  }
+
+  private boolean addText(int firm, long[] texts, long value, long blockBit) {
+    int counter = FirmIdTable.getCounter(firm, FirmIdTable.TEXT);
+    if (counter == FirmIdTable.NO_COUNTER) {
+      return false;
     }
-    return storeNextWord(rows, counter, word, risingMask, block);
+    long[] rows = highestIds.getWritableRows(counter);
+    int row = FirmIdTable.getOffset(counter);
+    if (!highestIds.raiseText(
+        row, texts, KeyRecords.getTextOffset(value), KeyRecords.getTextWordCount(value))) {
+      endStreak(counter, rows[row + 1]);
+      return false;
+    }
+    return extendStreak(rows, counter, blockBit);
   }
 
   /** Notes an ID that a cancel has used up, which the caller adds to the index. */
@@ -120,7 +149,9 @@ final class RisingIds {
     int counter = FirmIdTable.getCounter(firm, id);
     if (highestIds.isAbove(counter, id)) {
       // Otherwise every ID up to this one would fall into the unindexed range.
-      endStreak(counter);
+      if (highestIds.hasId(counter)) {
+        endStreak(counter, highestIds.getWord(counter));
+      }
       highestIds.setId(counter, id);
     }
   }
@@ -132,7 +163,7 @@ final class RisingIds {
   boolean mightContain(int counter, ClientOrderId id, long firstBlock) {
     long word = highestIds.getWord(counter);
     return (word & HAS_RANGE) != 0
-        && ((word & UNINDEXED) == UNINDEXED || !highestUnindexedIds.isAbove(counter, id))
+        && (isUnindexed(word) || !highestUnindexedIds.isAbove(counter, id))
         && lowestUnindexedIds.compareId(counter, id) >= 0
         && getLastBlock(counter, word) >= Math.max(firstBlock, log.getFirstBlockNumber());
   }
@@ -163,7 +194,7 @@ final class RisingIds {
   /** Copies the state, and returns its encoder for any thread. */
   Consumer<ByteWriter> captureState() {
     Consumer<ByteWriter> highest = highestIds.captureState();
-    if (streakIncrement == 0) {
+    if (!enabled) {
       return highest;
     }
     long capturedFirstBlock = spanFirstBlock;
@@ -174,7 +205,7 @@ final class RisingIds {
   }
 
   void restoreState(ByteReader state, boolean omissionEnabled, boolean packed) {
-    streakIncrement = omissionEnabled ? 1 : 0;
+    enabled = omissionEnabled;
     restoreTable(highestIds, state, packed, /* withWords= */ omissionEnabled);
     if (omissionEnabled) {
       restoreTable(lowestUnindexedIds, state, packed, /* withWords= */ true);
@@ -182,8 +213,9 @@ final class RisingIds {
       spanFirstBlock = state.readVarLong();
       highestIds.visitCounters(
           (counter, word) -> {
+            reserveSpanCounter(counter);
             if (word >>> BLOCKS_SHIFT != 0) {
-              addSpanCounter(counter, -1);
+              spanCounterBits[counter >>> 6] |= 1L << counter;
             }
           });
     }
@@ -198,46 +230,32 @@ final class RisingIds {
     }
   }
 
-  /** Returns whether an ID is its counter's first unindexed one, or ends a full streak. */
-  private static boolean changesRange(long word, long risingMask) {
-    return (word & UNINDEXED) == UNINDEXED + ((FIRST_STREAK_LENGTH - UNINDEXED) & risingMask);
+  private static boolean isUnindexed(long word) {
+    return (word & UNINDEXED) == UNINDEXED;
   }
 
-  /** Stores a bound of the unindexed range after {@link #changesRange}, and returns the word. */
-  private long changeRange(int counter, long word, ClientOrderId id) {
-    if ((word & HAS_RANGE) != 0) {
-      endStreak(counter);
-      return highestIds.getWord(counter);
+  /** Notes that the counter has a new highest ID, and returns whether that is unindexed. */
+  private boolean extendStreak(long[] rows, int counter, long blockBit) {
+    int wordOffset = FirmIdTable.getOffset(counter) + 1;
+    long word = rows[wordOffset];
+    if ((word & UNINDEXED) == FIRST_STREAK_LENGTH) {
+      lowestUnindexedIds.setId(counter, highestIds.getId(counter));
+      reserveSpanCounter(counter);
+      word |= UNINDEXED;
+    } else if (enabled && !isUnindexed(word)) {
+      word++;
     }
-    lowestUnindexedIds.setId(counter, id);
-    return word | UNINDEXED;
-  }
-
-  /**
-   * Extends or ends the counter's streak, and returns 1 if the ID needs an index entry. It has no
-   * branch on either, because the firms of successive requests differ unpredictably.
-   */
-  private int storeNextWord(long[] rows, int counter, long word, long risingMask, long block) {
-    long increment = streakIncrement & ~getUnindexedMask(word);
-    long nextWord = word + (increment & risingMask) - (word & STREAK_MASK & ~risingMask);
-    long unindexedMask = getUnindexedMask(nextWord);
-    long blockBit = 1L << (BLOCKS_SHIFT + block - spanFirstBlock);
-    rows[FirmIdTable.getOffset(counter) + 1] = nextWord | (blockBit & unindexedMask);
-    addSpanCounter(counter, unindexedMask);
-    return 1 + (int) unindexedMask;
-  }
-
-  /** Returns -1 if {@code word} is UNINDEXED, and otherwise 0. */
-  private static long getUnindexedMask(long word) {
-    return (UNINDEXED - 1 - (word & UNINDEXED)) >> (Long.SIZE - 1);
-  }
-
-  private void endStreak(int counter) {
-    long word = highestIds.getWord(counter);
-    if ((word & STREAK_MASK) == 0) {
-      return;
+    if (!isUnindexed(word)) {
+      rows[wordOffset] = word;
+      return false;
     }
-    if ((word & UNINDEXED) == UNINDEXED) {
+    rows[wordOffset] = word | blockBit;
+    spanCounterBits[counter >>> 6] |= 1L << counter;
+    return true;
+  }
+
+  private void endStreak(int counter, long word) {
+    if (isUnindexed(word)) {
       highestUnindexedIds.setId(counter, highestIds.getId(counter));
     }
     highestIds.setWord(counter, word & ~STREAK_MASK);
@@ -250,13 +268,11 @@ final class RisingIds {
         : spanFirstBlock + Long.SIZE - 1 - Long.numberOfLeadingZeros(blockMask);
   }
 
-  /** Adds the counter to the open span if {@code mask} is -1, and not if it is 0. */
-  private void addSpanCounter(int counter, long mask) {
+  private void reserveSpanCounter(int counter) {
     int index = counter >>> 6;
     if (index >= spanCounterBits.length) {
       spanCounterBits = Arrays.copyOf(spanCounterBits, index + 1 + index / 8);
     }
-    spanCounterBits[index] |= (1L << counter) & mask;
   }
 
   /** Empties the set of the open span's counters, and returns them by kind and then by firm. */
@@ -276,20 +292,15 @@ final class RisingIds {
 
   private void startNextSpan() {
     int[] counters = takeSpanCounters();
-    long[] values = new long[counters.length];
-    loadSink = highestIds.preloadCounters(counters, counters.length, values);
-    // A loop of its own, so that the misses in the second table overlap.
-    for (int index = 0; index < counters.length; index++) {
-      int counter = counters[index];
-      long word = highestIds.getWord(counter);
-      values[index] = word >>> BLOCKS_SHIFT;
-      loadSink += lowestUnindexedIds.getWord(counter);
-      lowestUnindexedIds.setWord(counter, getLastBlock(counter, word));
-      highestIds.setWord(counter, word & UNINDEXED);
+    highestIds.preloadCounters(counters, counters.length);
+    for (int counter : counters) {
+      lowestUnindexedIds.setWord(counter, getLastBlock(counter, highestIds.getWord(counter)));
     }
     Span.Builder span = new Span.Builder(spans.getPageCount(), counters.length);
-    for (int index = 0; index < counters.length; index++) {
-      span.addCounter(counters[index], highestIds.getId(counters[index]), values[index]);
+    for (int counter : counters) {
+      long word = highestIds.getWord(counter);
+      span.addCounter(counter, highestIds.getId(counter), word >>> BLOCKS_SHIFT);
+      highestIds.setWord(counter, word & UNINDEXED);
     }
     spans.appendSpan(span.build(spanFirstBlock));
     spanFirstBlock = log.getOpenBlockNumber();

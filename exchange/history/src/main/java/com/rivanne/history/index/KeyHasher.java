@@ -69,7 +69,22 @@ public final class KeyHasher {
     return (truncateHash(hash) & ~1L) - orderMask;
   }
 
-  public long hashTextKey(long scope, ClientOrderId id) {
+  /** Hashes the key of a text ID, of which {@code words} has the words that are not 0. */
+  public long hashTextKey(long scope, long[] words, int offset, int wordCount) {
+    if (key == null) {
+      long[] text = new long[ClientOrderId.TEXT_WORD_COUNT];
+      System.arraycopy(words, offset, text, 0, wordCount);
+      return hashTextKey(scope, new ClientOrderId().setTextWords(text, 0));
+    }
+    SipState state = new SipState(key);
+    state.addWord(scope);
+    for (int word = 0; word < wordCount; word++) {
+      state.addWord(words[offset + word]);
+    }
+    return truncateHash(state.finishHash((1 + wordCount) * Long.BYTES)) & ~1L;
+  }
+
+  private long hashTextKey(long scope, ClientOrderId id) {
     long hash =
         key == null ? id.computeHash(BitMixer.mixBits(seed ^ scope)) : computeSipHash(key, scope, id);
     return truncateHash(hash) & ~1L;

@@ -1,0 +1,88 @@
+package com.rivanne.history;
+
+import com.rivanne.history.index.KeyHasher;
+import com.rivanne.protocol.ClientOrderId;
+
+/**
+ * A bounded list of keys in primitive arrays. A record is a {@link KeyHasher} scope, and then the
+ * ID's number, the order's sequence, or a negative word with the offset and size of a text. Records are addressed
+ * by the offset of their first word. Not thread-safe.
+ */
+final class KeyRecords {
+  static final int RECORD_WORDS = 2;
+
+  private static final int TEXT_WORDS = ClientOrderId.TEXT_WORD_COUNT;
+
+  final long[] words;
+  // Empty until an ID is text.
+  long[] texts = {};
+  private int wordCount;
+  private int textWordCount;
+
+  KeyRecords(int capacity) {
+    words = new long[RECORD_WORDS * capacity];
+  }
+
+  int getEndOffset() {
+    return wordCount;
+  }
+
+  boolean isFull() {
+    return wordCount == words.length;
+  }
+
+  boolean hasText() {
+    return textWordCount > 0;
+  }
+
+  void addId(int firm, int instrumentId, ClientOrderId id) {
+    addRecord(
+        KeyHasher.getScope(firm, instrumentId), id.isNumber() ? id.getNumber() : storeText(id));
+  }
+
+  void addOrder(long orderSequence) {
+    addRecord(KeyHasher.ORDER_SCOPE, orderSequence);
+  }
+
+  void clear() {
+    wordCount = 0;
+    textWordCount = 0;
+  }
+
+  /** Returns twice the firm of {@code scope}, or -1 for an order. */
+  static int getRowOffset(long scope) {
+    return (int) (scope >> (Integer.SIZE - 1));
+  }
+
+  /** Returns where the text of a record's second word starts in {@link #texts}. */
+  static int getTextOffset(long value) {
+    return (int) value;
+  }
+
+  static int getTextWordCount(long value) {
+    return (short) (value >>> Integer.SIZE);
+  }
+
+  /** Reads the memory of the next {@code count} records, and returns an arbitrary value. */
+  long preloadEnd(int count) {
+    return CacheLines.preloadWords(words, wordCount, RECORD_WORDS * count)
+        + (hasText() ? CacheLines.preloadWords(texts, textWordCount, 3 * count) : 0);
+  }
+
+  private void addRecord(long scope, long value) {
+    int offset = wordCount;
+    words[offset] = scope;
+    words[offset + 1] = value;
+    wordCount = offset + RECORD_WORDS;
+  }
+
+  private long storeText(ClientOrderId id) {
+    if (texts.length == 0) {
+      texts = new long[words.length / RECORD_WORDS * TEXT_WORDS];
+    }
+    int offset = textWordCount;
+    id.copyTextWords(texts, offset);
+    textWordCount = offset + Math.ceilDiv(id.getTextLength(), Long.BYTES);
+    return Long.MIN_VALUE | ((long) (textWordCount - offset) << Integer.SIZE) | offset;
+  }
+}
