@@ -48,11 +48,7 @@ final class DuplicateDetector {
   }
 
   DuplicateDetector(
-      int shard,
-      HistoryConfig config,
-      EventLog log,
-      HistoryKeys keys,
-      IdSearches searches) {
+      int shard, HistoryConfig config, EventLog log, HistoryKeys keys, IdSearches searches) {
     this.shard = shard;
     this.maxPrefetchCount = config.maxPrefetchCount();
     this.log = log;
@@ -260,13 +256,16 @@ final class DuplicateDetector {
   }
 
   private boolean isAboveHighest(OrderRequest request, ClientOrderId id) {
-    return keys.getRisingIds().getHighestIds().isAbove(FirmIdTable.getCounter(request.getFirm(), id), id);
+    return keys.getRisingIds()
+        .getHighestIds()
+        .isAbove(FirmIdTable.getCounter(request.getFirm(), id), id);
   }
 
   /** Returns false only if {@code id}, which is not above its firm's highest, is unused. */
   boolean mightBeUsed(OrderRequest request, ClientOrderId id, long indexHash) {
     long firstBlock = dayEnds.getFirstBlock(request);
-    return keys.getRisingIds().mightContain(FirmIdTable.getCounter(request.getFirm(), id), id, firstBlock)
+    return keys.getRisingIds()
+            .mightContain(FirmIdTable.getCounter(request.getFirm(), id), id, firstBlock)
         || keys.getIndex().mightContain(indexHash, firstBlock)
         || mightHaveUnkeyedEntry(request, id, firstBlock);
   }

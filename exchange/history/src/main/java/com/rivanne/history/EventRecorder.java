@@ -39,7 +39,11 @@ public final class EventRecorder {
   private boolean orderInProgress;
 
   EventRecorder(
-      int shard, HistoryLayout layout, EventLog log, HistoryKeys keys, DuplicateDetector duplicates) {
+      int shard,
+      HistoryLayout layout,
+      EventLog log,
+      HistoryKeys keys,
+      DuplicateDetector duplicates) {
     this.shard = shard;
     this.layout = layout;
     this.log = log;

@@ -12,8 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * One client order ID and one word for each counter. A firm has two counters, because its numeric
- * and its text IDs are ranked separately. A counter's ID and word are adjacent. Not
- * thread-safe.
+ * and its text IDs are ranked separately. A counter's ID and word are adjacent. Not thread-safe.
  */
 final class FirmIdTable {
   /** The counter of a firm that is too high for the table. It never has an ID. */

@@ -155,7 +155,11 @@ final class HistoryKeys {
       index.addEntry(
           value > 0
               ? hasher.hashNumericKey(scope, value)
-              : hasher.hashTextKey(scope, records.texts, KeyRecords.getTextOffset(value), KeyRecords.getTextWordCount(value)),
+              : hasher.hashTextKey(
+                  scope,
+                  records.texts,
+                  KeyRecords.getTextOffset(value),
+                  KeyRecords.getTextWordCount(value)),
           block);
     }
   }

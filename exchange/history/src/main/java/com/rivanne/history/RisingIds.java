@@ -281,7 +281,9 @@ final class RisingIds {
     int count = 0;
     for (int kind = FirmIdTable.NUMBER; kind <= FirmIdTable.TEXT; kind++) {
       for (int index = 0; index < spanCounterBits.length; index++) {
-        for (long bits = spanCounterBits[index] & (EVEN_BITS << kind); bits != 0; bits &= bits - 1) {
+        for (long bits = spanCounterBits[index] & (EVEN_BITS << kind);
+            bits != 0;
+            bits &= bits - 1) {
           counters[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(bits);
         }
       }

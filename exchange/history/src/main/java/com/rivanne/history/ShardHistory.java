@@ -170,7 +170,7 @@ public final class ShardHistory {
 
   /** Returns the shard's secret, which the log has had since cluster version 4, or null. */
   public @Nullable HashKey getHashKey() {
-    return index.getHasher().getKey();
+    return keys.getHasher().getKey();
   }
 
   /** Writes the effect of {@link #setHashKey}, which {@link #captureSnapshot} omits. */

@@ -58,7 +58,7 @@ record Span(long firstBlock, List<byte[]> pages) {
   /** Numbers the counters of a page densely. */
   private static int getRank(int counter, int pageCount) {
     return 2 * (FirmIdTable.getFirm(counter) >>> Integer.numberOfTrailingZeros(pageCount))
- + FirmIdTable.getKind(counter);
+        + FirmIdTable.getKind(counter);
   }
 
   private static long readBlocks(ByteReader reader) {

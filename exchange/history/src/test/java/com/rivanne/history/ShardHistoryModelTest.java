@@ -68,6 +68,32 @@ class ShardHistoryModelTest {
         .containsKeys("ids-000000000000-4.runs", "spans-0000000000000004.blocks");
   }
 
+  /** A follower looks nothing up, so its buffer of keys covers many blocks. */
+  @Property(seed = "6")
+  void shouldWriteTheSameStateAndFilesWithoutLookups(@ForAll long seed) {
+    HistoryModel model = new HistoryModel(seed, STEP_COUNT);
+    TestReplica leader = applyWithFaults(model, seed);
+    int cachedBlockCount = new SplittableRandom(seed).nextInt(2, 100);
+    HistoryConfig config =
+        new HistoryConfig(HistoryConfig.SMALL.layout(), 2, cachedBlockCount, 6, 2, 8, 8, 200);
+    TestReplica follower = new TestReplica(config, seed, /* version1= */ true);
+
+    for (int index = 0; index < STEP_COUNT; index++) {
+      if (index == VERSION_1_STEP_COUNT) {
+        follower.history.enableVersion2();
+      }
+      follower.history.setEpoch(model.steps.get(index).epoch());
+      model.steps.get(index).calls().forEach(call -> call.accept(follower.history));
+    }
+
+    assertThat(follower.saveSnapshot()).isEqualTo(leader.saveSnapshot());
+    for (TestReplica replica : List.of(leader, follower)) {
+      replica.runAllTasks();
+      replica.saveSnapshot();
+    }
+    assertThat(follower.readFilesAsHex()).isEqualTo(leader.readFilesAsHex());
+  }
+
   @Property(seed = "3")
   void shouldFeedEveryReportLive(@ForAll long seed) {
     HistoryModel model = new HistoryModel(seed, STEP_COUNT);

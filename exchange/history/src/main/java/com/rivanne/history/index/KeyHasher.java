@@ -86,16 +86,16 @@ public final class KeyHasher {
 
   private long hashTextKey(long scope, ClientOrderId id) {
     long hash =
-        key == null ? id.computeHash(BitMixer.mixBits(seed ^ scope)) : computeSipHash(key, scope, id);
+        key == null
+            ? id.computeHash(BitMixer.mixBits(seed ^ scope))
+            : computeSipHash(key, scope, id);
     return truncateHash(hash) & ~1L;
   }
 
   /** No request has a negative scope. */
   private static MemoryKeyHasher deriveMemoryHasher(HashKey key) {
     return new MemoryKeyHasher(
-        computeSipHash(key, -1, 0),
-        computeSipHash(key, -1, 1),
-        computeSipHash(key, -1, 2));
+        computeSipHash(key, -1, 0), computeSipHash(key, -1, 1), computeSipHash(key, -1, 2));
   }
 
   /** Hashes two little-endian words. */

@@ -14,5 +14,8 @@ class KeyHasherTest {
     assertThat(hasher.hashRequestKey(1, 2, ClientOrderId.of(3))).isEqualTo(0xA02DB52C2CL);
     assertThat(hasher.hashRequestKey(1, 2, ClientOrderId.of("order-000001")))
         .isEqualTo(0x982807541CL);
+    long[] words = new long[1 + ClientOrderId.TEXT_WORD_COUNT];
+    ClientOrderId.of("order-000001").copyTextWords(words, 1);
+    assertThat(hasher.hashTextKey(KeyHasher.getScope(1, 2), words, 1, 2)).isEqualTo(0x982807541CL);
   }
 }
