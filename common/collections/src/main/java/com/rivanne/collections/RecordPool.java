@@ -29,19 +29,14 @@ public final class RecordPool {
   private static final int REGION_BYTES = 1 << 20;
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final int GROWTH_MARGIN_DIVISOR = 8;
-  private static final int FREE_LINK_WORD = 0;
-  private static final long[] NO_WORDS = {};
 
   private final int wordsPerRecord;
   private long[][] pages;
-  // Most pools have one page, whose bounds check then replaces the lookup in pages. Empty in
-  // others.
-  private long[] onlyPage = NO_WORDS;
-  // Also empty while a copy is pending, so that the same check replaces that for copy-on-write.
-  private long[] onlyWritablePage = NO_WORDS;
   private int capacity = INITIAL_CAPACITY;
   private int indexLimit = NONE + 1;
-  private int firstFreeIndex = NONE;
+  // A stack, so that the next allocations are known without reading their records.
+  private int[] freeIndexes = new int[INITIAL_CAPACITY + 1];
+  private int freeCount;
 
   private final List<PendingCopy> pendingCopies = new ArrayList<>();
   // The chunks that a pending copy may still need.
@@ -51,27 +46,41 @@ public final class RecordPool {
   public RecordPool(int wordsPerRecord) {
     this.wordsPerRecord = wordsPerRecord;
     pages = new long[][] {new long[getPageLength(capacity)]};
-    updateOnlyPage();
   }
 
   /** Returns the index of a record with unspecified content. */
   public int allocateRecord() {
-    int index = firstFreeIndex;
-    if (index != NONE) {
-      firstFreeIndex = (int) getWord(index, FREE_LINK_WORD);
-      return index;
+    if (freeCount > 0) {
+      return freeIndexes[--freeCount];
     }
     if (indexLimit == capacity) {
       growCapacity();
-      updateOnlyPage();
     }
     return indexLimit++;
   }
 
-  /** Frees a record for reuse. Only its first word is overwritten. */
+  /** Frees a record for reuse, and leaves its content unchanged. */
   public void releaseRecord(int index) {
-    setWord(index, FREE_LINK_WORD, firstFreeIndex);
-    firstFreeIndex = index;
+    if (freeCount == freeIndexes.length) {
+      freeIndexes = Arrays.copyOf(freeIndexes, Math.min(2 * freeCount, capacity));
+    }
+    freeIndexes[freeCount++] = index;
+  }
+
+  /**
+   * Reads the start of each record that the next {@code count} allocations would return into the
+   * CPU cache, and returns an arbitrary value.
+   */
+  public long preloadFreeRecords(int count) {
+    long sum = 0;
+    for (int position = Math.max(0, freeCount - count); position < freeCount; position++) {
+      sum += getWord(freeIndexes[position], 0);
+    }
+    int endIndex = Math.min(capacity, indexLimit + count - freeCount);
+    for (int index = indexLimit; index < endIndex; index++) {
+      sum += getWord(index, 0);
+    }
+    return sum;
   }
 
   /** Returns a bound above every index allocated so far. */
@@ -80,7 +89,7 @@ public final class RecordPool {
   }
 
   /**
-   * Returns the heap of the pages, which never shrink. It includes their next growth, if {@code
+   * Returns the heap of the arrays, which never shrink. It includes their next growth, if {@code
    * recordCount} live records are close to causing it.
    */
   public long estimateHeapBytes(int recordCount) {
@@ -88,7 +97,8 @@ public final class RecordPool {
     int expectedCapacity =
         isNearGrowth(capacity - recordCount, pageCapacity) ? getNextCapacity() : capacity;
     return Math.ceilDiv(expectedCapacity, RECORDS_PER_PAGE)
-        * estimateArrayBytes(getPageLength(Math.min(expectedCapacity, RECORDS_PER_PAGE)));
+            * estimateArrayBytes(getPageLength(Math.min(expectedCapacity, RECORDS_PER_PAGE)))
+        + estimateArrayBytes(freeIndexes.length / 2);
   }
 
   /**
@@ -108,30 +118,11 @@ public final class RecordPool {
   }
 
   public long getWord(int index, int word) {
-    return getWord(index, wordsPerRecord, word);
-  }
-
-  /**
-   * Takes the pool's {@code wordsPerRecord} as {@code wordCount}, which is faster as a constant.
-   */
-  public long getWord(int index, int wordCount, int word) {
-    long[] page = onlyPage;
-    int offset = getOffset(index, wordCount) + word;
-    return offset < page.length ? page[offset] : getPage(index)[offset];
+    return getPage(index)[getOffset(index) + word];
   }
 
   public void setWord(int index, int word, long value) {
-    setWord(index, wordsPerRecord, word, value);
-  }
-
-  public void setWord(int index, int wordCount, int word, long value) {
-    long[] page = onlyWritablePage;
-    int offset = getOffset(index, wordCount) + word;
-    if (offset < page.length) {
-      page[offset] = value;
-    } else {
-      getWritablePage(index)[offset] = value;
-    }
+    getWritablePage(index)[getOffset(index) + word] = value;
   }
 
   /** Reads both ends of a record into the CPU cache, and returns an arbitrary value. */
@@ -156,7 +147,8 @@ public final class RecordPool {
     return getOffset(index, wordsPerRecord);
   }
 
-  private static int getOffset(int index, int wordCount) {
+  /** Takes a pool's {@code wordsPerRecord} as {@code wordCount}, which is faster if constant. */
+  public static int getOffset(int index, int wordCount) {
     return PADDING_WORDS + (index & (RECORDS_PER_PAGE - 1)) * wordCount;
   }
 
@@ -179,17 +171,10 @@ public final class RecordPool {
     pendingCopies.add(pending);
     sharedChunks.set(0, chunkCount);
     shared = true;
-    updateOnlyPage();
     return () -> {
       copy.pages = pending.finishCopy();
-      copy.updateOnlyPage();
       return copy;
     };
-  }
-
-  private void updateOnlyPage() {
-    onlyPage = pages.length == 1 ? pages[0] : NO_WORDS;
-    onlyWritablePage = shared ? NO_WORDS : onlyPage;
   }
 
   private int getPageLength(int recordCount) {
@@ -223,7 +208,6 @@ public final class RecordPool {
     sharedChunks.clear(chunk);
     if (sharedChunks.isEmpty() || areCopiesFinished()) {
       shared = false;
-      updateOnlyPage();
     }
   }
 

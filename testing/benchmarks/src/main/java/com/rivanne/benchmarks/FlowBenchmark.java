@@ -27,6 +27,7 @@ import org.openjdk.jmh.annotations.Warmup;
       "-Xms4g",
       "-Xmx4g",
       "-XX:+UseG1GC",
+      "-XX:G1HeapRegionSize=1m",
       "-XX:MaxTenuringThreshold=1",
       "-XX:+UseCompactObjectHeaders",
       "-XX:+UseTransparentHugePages",

@@ -2,6 +2,7 @@ package com.rivanne.matching.book;
 
 import com.rivanne.matching.table.HashIndex;
 import com.rivanne.protocol.OrderRequest;
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /**
@@ -13,13 +14,20 @@ import java.util.function.Supplier;
  * buffer, so a stage first computes its addresses, and then loads them in a loop of few
  * instructions. No stage may branch unpredictably on a value that it is the first to load.
  *
- * <p>It skips what is probably cached already: a cancel's recent order, and the levels of an
- * instrument that repeats that of the request before, in a small store also its orders. It skips a
- * cancelled order's neighbors, which are only written.
+ * <p>Preloading a cached line only costs instructions. So it skips a small store, a cancel's recent
+ * order, and all but the first requests of an instrument. Only in a store with wide books does
+ * nearly every request have its own level, bitmap word and neighbors.
  */
 public final class BookPreloader {
   // With their index, these orders take about a third of a core's cache.
   private static final int MAX_CACHED_ORDERS = 4096;
+
+  private static final int MAX_REQUESTS_PER_NARROW_BOOK = 2;
+  private static final int INSTRUMENT_HASH_BITS = 7;
+  // So many requests use about half of the cache lines of the index's recent entries.
+  private static final int MIN_REQUESTS_FOR_ALL_RECENT_KEYS = 32;
+  // A store that grows more slowly reuses records that it has just freed.
+  private static final int MIN_PRELOADED_GROWTH = 5;
 
   private final OrderStore orders;
   private final HashIndex keyIndex;
@@ -28,6 +36,8 @@ public final class BookPreloader {
   private final Chains entering;
   // Cancels and replaces. An address is a request's index, then a key's hash, and then an order.
   private final Chains naming;
+  private final byte[] requestCountsByInstrumentHash = new byte[1 << INSTRUMENT_HASH_BITS];
+  private int previousOrderCount;
 
   // Only written, so that the compiler cannot remove the loads.
   @SuppressWarnings("UnusedVariable")
@@ -44,56 +54,69 @@ public final class BookPreloader {
 
   /** Preloads for the first {@code requestCount} requests, which need not be valid. */
   public void preloadRequests(OrderRequest[] requests, int requestCount) {
+    if (orders.getOrderCount() <= MAX_CACHED_ORDERS) {
+      return;
+    }
     OrderBook[] books = booksById.get();
-    classifyRequests(requests, requestCount);
-    hashNamedKeys(requests);
-    long sum = preloadRecentKeys() + preloadBooks(naming, books) + preloadBooks(entering, books);
+    boolean hasWideBooks = orders.getLevelMemory().hasGrownBook();
+    selectEnteringRequests(
+        requests, requestCount, hasWideBooks ? requestCount : MAX_REQUESTS_PER_NARROW_BOOK);
+    hashNamedKeys(requests, requestCount);
+    long sum = preloadRecentKeys(requestCount);
+    sum += preloadBooks(naming, books) + preloadBooks(entering, books);
     dropRecentKeys();
     guessEnteredQueues(requests, books);
-    sum += preloadOlderKeys();
+    sum += preloadOlderKeys() + (hasWideBooks ? preloadBitmaps(books) : 0);
     loadQueueEnds(books);
     findNamedOrders();
-    sum += preloadOrders(naming) + preloadOrders(entering);
-    loadSink = sum + preloadReferences() + preloadNamedLevels(books);
+    sum += preloadOrders(naming) + preloadOrders(entering) + preloadFreeRecords(requestCount);
+    sum += preloadReferences() + (hasWideBooks ? preloadNeighbors() : 0);
+    loadSink = sum + preloadNamedLevels(books);
   }
 
   /** Preloads only the orders that cancels and replaces name. */
   public void preloadNamedOrders(OrderRequest[] requests, int requestCount) {
-    classifyRequests(requests, requestCount);
-    hashNamedKeys(requests);
+    hashNamedKeys(requests, requestCount);
     dropRecentKeys();
     long sum = preloadOlderKeys();
     findNamedOrders();
     loadSink = sum + preloadOrders(naming);
   }
 
-  private void classifyRequests(OrderRequest[] requests, int requestCount) {
-    int enteringCount = 0;
-    int namingCount = 0;
-    int previousId = -1;
-    int largeStoreFlag = (MAX_CACHED_ORDERS - orders.getOrderCount()) >>> 31;
+  private void selectEnteringRequests(OrderRequest[] requests, int requestCount, int maxPerBook) {
+    byte[] requestCounts = requestCountsByInstrumentHash;
+    Arrays.fill(requestCounts, (byte) 0);
+    int count = 0;
     for (int index = 0; index < requestCount; index++) {
       OrderRequest request = requests[index];
       int instrumentId = request.getInstrumentId();
-      int changeFlag = Integer.signum(instrumentId ^ previousId);
-      previousId = instrumentId;
-      entering.setChain(enteringCount, instrumentId, index);
-      enteringCount += request.countTerms() & changeFlag;
-      naming.setChain(namingCount, instrumentId, index);
-      namingCount += request.countOriginalIds() & (changeFlag | largeStoreFlag);
+      int hash = (instrumentId * 0x9E3779B9) >>> (Integer.SIZE - INSTRUMENT_HASH_BITS);
+      int termsCount = request.countTerms();
+      entering.setChain(count, instrumentId, index);
+      count += termsCount & ((requestCounts[hash] - maxPerBook) >> 31);
+      requestCounts[hash] += (byte) termsCount;
     }
-    entering.count = enteringCount;
-    naming.count = namingCount;
+    entering.count = count;
   }
 
-  private void hashNamedKeys(OrderRequest[] requests) {
+  private void hashNamedKeys(OrderRequest[] requests, int requestCount) {
     int[] addresses = naming.addresses;
-    for (int index = 0; index < naming.count; index++) {
-      addresses[index] = orders.hashOriginalKey(requests[addresses[index]]);
+    int count = 0;
+    for (int index = 0; index < requestCount; index++) {
+      addresses[count] = index;
+      count += requests[index].countOriginalIds();
     }
+    for (int index = 0; index < count; index++) {
+      OrderRequest request = requests[addresses[index]];
+      naming.setChain(index, request.getInstrumentId(), orders.hashOriginalKey(request));
+    }
+    naming.count = count;
   }
 
-  private long preloadRecentKeys() {
+  private long preloadRecentKeys(int requestCount) {
+    if (requestCount >= MIN_REQUESTS_FOR_ALL_RECENT_KEYS) {
+      return keyIndex.preloadRecentEntries();
+    }
     int sum = 0;
     for (int index = 0; index < naming.count; index++) {
       sum += keyIndex.countSegmentLookups(naming.addresses[index]);
@@ -141,6 +164,14 @@ public final class BookPreloader {
     return sum;
   }
 
+  private long preloadBitmaps(OrderBook[] books) {
+    long sum = 0;
+    for (int index = 0; index < entering.count; index++) {
+      sum += books[entering.instrumentIds[index]].preloadBitmap(entering.addresses[index] >> 1);
+    }
+    return sum;
+  }
+
   /** Reads levels, and replaces each queue end by the order there. */
   private void loadQueueEnds(OrderBook[] books) {
     int[] addresses = entering.addresses;
@@ -172,12 +203,28 @@ public final class BookPreloader {
     return sum;
   }
 
+  /** Expects the store to grow as much as it did since the previous call. */
+  private long preloadFreeRecords(int requestCount) {
+    int growth = orders.getOrderCount() - previousOrderCount;
+    previousOrderCount = orders.getOrderCount();
+    return growth < MIN_PRELOADED_GROWTH
+        ? 0
+        : orders.preloadFreeRecords(Math.min(growth, requestCount));
+  }
+
+  private long preloadNeighbors() {
+    long sum = 0;
+    for (int index = 0; index < naming.count; index++) {
+      sum += orders.preloadNeighbors(naming.addresses[index]);
+    }
+    return sum;
+  }
+
   private long preloadNamedLevels(OrderBook[] books) {
     long sum = 0;
     for (int index = 0; index < naming.count; index++) {
-      OrderBook book = books[naming.instrumentIds[index]];
       int order = naming.addresses[index];
-      sum += book.getQueueEnd(book.guessQueueEnd(order)) + orders.preloadText(order);
+      sum += books[naming.instrumentIds[index]].preloadLevel(order) + orders.preloadText(order);
     }
     return sum;
   }

@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class LevelMemory {
   /** An empty book: its first windows, and the roots of its two trees. */
-  static final long BOOK_BYTES = 6_500;
+  static final long BOOK_BYTES = 5_600;
 
   // A node of a LevelTree has 1,584 bytes, and two adjacent ones hold over 32 levels.
   private static final long FAR_LEVEL_BYTES = 100;
@@ -28,6 +28,11 @@ final class LevelMemory {
 
   void addFarLevels(int count) {
     farLevelCount += count;
+  }
+
+  /** Returns whether any book's windows have grown. */
+  boolean hasGrownBook() {
+    return !grownBooks.isEmpty();
   }
 
   void addGrownBook(PriceLevels book) {

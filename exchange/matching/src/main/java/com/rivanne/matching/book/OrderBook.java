@@ -294,13 +294,14 @@ public final class OrderBook extends PriceLevels {
     int previous = orders.getPrevious(order);
     int next = orders.getNext(order);
     int side = getSideCode(rank);
+    long quantity = orders.takeQuantity(order, Long.MAX_VALUE);
     orders.setNext(previous, next);
     orders.setPrevious(next, previous);
     if (isMarketRank(rank)) {
-      marketOrders[side].removeOrder(previous, next, orders.getRemainingQuantity(order));
+      marketOrders[side].removeOrder(previous, next, quantity);
       hiddenChangeCount++;
     } else {
-      int level = subtractQuantity(side, rank, orders.getRemainingQuantity(order));
+      int level = subtractQuantity(side, rank, quantity);
       publishLevel(level, rank);
       long queue = getQueue(level);
       int head = selectIfNone(previous, next, getHead(queue));
@@ -340,10 +341,11 @@ public final class OrderBook extends PriceLevels {
         | ((2 * getBestLevel(side ^ 1) + 1) & ~restsMask);
   }
 
-  /** As {@link #guessQueueEnd(OrderRequest)}, for the level of an order that may be free. */
-  int guessQueueEnd(int order) {
+  /** Reads the level of an order, which may be free, into the CPU cache. */
+  long preloadLevel(int order) {
     long rank = orders.getRank(order);
-    return 2 * guessLevel(getSideCode(rank), rank);
+    int level = guessLevel(getSideCode(rank), rank);
+    return getQueue(level) + preloadBitmap(level);
   }
 
   /** Returns the head or tail of a level's queue, or {@link OrderStore#NONE}. */
@@ -361,12 +363,11 @@ public final class OrderBook extends PriceLevels {
     long quantity = takeQuantity(level, maxQuantity);
     long unfilledQuantity = quantity;
     int order = getHead(queue);
+    lastPrice = price;
     do {
-      int next = orders.getNext(order);
-      long orderQuantity = orders.getRemainingQuantity(order);
+      long orderQuantity = orders.takeQuantity(order, unfilledQuantity);
       long fillQuantity = Math.min(unfilledQuantity, orderQuantity);
       unfilledQuantity -= fillQuantity;
-      orders.setRemainingQuantity(order, orderQuantity - fillQuantity);
       fillCount++;
       if (observer != null) {
         observer.onTrade(fillCount, incoming.getSide(), price, fillQuantity);
@@ -376,12 +377,15 @@ public final class OrderBook extends PriceLevels {
         break;
       }
       orders.deleteOrder(order);
-      order = next;
+      order = orders.getNext(order);
     } while (unfilledQuantity > 0);
-    lastPrice = price;
-    orders.setPrevious(order, NONE);
     publishLevel(level, rank);
-    shortenQueue(side, level, toQueue(order, selectIfNone(order, NONE, getTail(queue))));
+    if (order == NONE) {
+      removeBestLevel(side, level);
+    } else {
+      orders.setPrevious(order, NONE);
+      setQueue(side, level, toQueue(order, getTail(queue)));
+    }
     return quantity;
   }
 
@@ -407,7 +411,7 @@ public final class OrderBook extends PriceLevels {
     } else {
       subtractQuantity(getSideCode(rank), rank, quantity);
     }
-    orders.setRemainingQuantity(order, orders.getRemainingQuantity(order) - quantity);
+    orders.takeQuantity(order, quantity);
   }
 
   private void removeIfFilled(int order) {

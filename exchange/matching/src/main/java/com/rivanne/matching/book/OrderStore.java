@@ -115,7 +115,7 @@ public final class OrderStore {
 
   public void setClientOrderId(int order, ClientOrderId clientOrderId) {
     long[] page = records.getWritablePage(order);
-    int offset = records.getOffset(order);
+    int offset = getOffset(order);
     removeKey(order, page[offset + FIRM_AND_INSTRUMENT], page[offset + CLIENT_ORDER_ID]);
     page[offset + CLIENT_ORDER_ID] =
         addKey(order, page[offset + FIRM_AND_INSTRUMENT], clientOrderId);
@@ -249,7 +249,7 @@ public final class OrderStore {
       sum += preloadOrder(handles[index]);
     }
     for (int index = 0; index < count; index++) {
-      sum += preloadReferences(handles[index]) + preloadOrder(getPrevious(handles[index]));
+      sum += preloadNeighbors(handles[index]) + preloadText(handles[index]);
     }
     loadSink = sum;
   }
@@ -283,8 +283,13 @@ public final class OrderStore {
 
   /** Copies the current state of {@code order} to {@code party}. */
   public void loadParty(int order, Trade.Party party) {
-    party.setOrder(getFirm(order), getOrderId(order), getRemainingQuantity(order));
-    loadClientOrderId(order, party.getClientOrderId());
+    long[] page = records.getPage(order);
+    int offset = getOffset(order);
+    party.setOrder(
+        (int) (page[offset + FIRM_AND_INSTRUMENT] >> Integer.SIZE),
+        page[offset + ORDER_ID],
+        page[offset + REMAINING_QUANTITY]);
+    clientOrderIds.loadId(page[offset + CLIENT_ORDER_ID], party.getClientOrderId());
   }
 
   /** Copies the order's most recent client order ID into {@code target}, and returns it. */
@@ -371,9 +376,18 @@ public final class OrderStore {
     return getRemainingQuantity(order);
   }
 
+  /** Reads the records that the next {@code count} new orders would take into the CPU cache. */
+  long preloadFreeRecords(int count) {
+    return records.preloadFreeRecords(count);
+  }
+
   /** Reads what a preloaded record refers to: its successor, and the text of its ID. */
   long preloadReferences(int order) {
     return preloadOrder(getNext(order)) + preloadText(order);
+  }
+
+  long preloadNeighbors(int order) {
+    return preloadOrder(getPrevious(order)) + preloadOrder(getNext(order));
   }
 
   long preloadText(int order) {
@@ -384,7 +398,7 @@ public final class OrderStore {
       long orderId, OrderRequest request, long rank, long remainingQuantity, int previous) {
     int order = records.allocateRecord();
     long[] page = records.getWritablePage(order);
-    int offset = records.getOffset(order);
+    int offset = getOffset(order);
     page[offset + PREVIOUS] = previous;
     page[offset + NEXT] = NONE;
     page[offset + REMAINING_QUANTITY] = remainingQuantity;
@@ -408,13 +422,9 @@ public final class OrderStore {
     return order;
   }
 
-  void setRemainingQuantity(int order, long quantity) {
-    setWord(order, REMAINING_QUANTITY, quantity);
-  }
-
   void reduceQuantity(int order, long reduction) {
     setWord(order, QUANTITY, getWord(order, QUANTITY) - reduction);
-    setRemainingQuantity(order, getRemainingQuantity(order) - reduction);
+    takeQuantity(order, reduction);
   }
 
   void setTimeInForce(int order, TimeInForce value) {
@@ -441,10 +451,19 @@ public final class OrderStore {
     setWord(order, NEXT, next);
   }
 
-  void deleteOrder(int order) {
+  /** Subtracts up to {@code maxQuantity} from the remaining quantity, and returns that before. */
+  long takeQuantity(int order, long maxQuantity) {
     long[] page = records.getWritablePage(order);
-    int offset = records.getOffset(order);
-    page[offset + REMAINING_QUANTITY] = 0;
+    int offset = getOffset(order) + REMAINING_QUANTITY;
+    long quantity = page[offset];
+    page[offset] = quantity - Math.min(quantity, maxQuantity);
+    return quantity;
+  }
+
+  /** Deletes an order whose remaining quantity is zero. */
+  void deleteOrder(int order) {
+    long[] page = records.getPage(order);
+    int offset = getOffset(order);
     removeKey(order, page[offset + FIRM_AND_INSTRUMENT], page[offset + CLIENT_ORDER_ID]);
     if (order < countedHandleLimit) {
       firmOrderCounts.decrementCount(getFirm(order));
@@ -496,11 +515,14 @@ public final class OrderStore {
   }
 
   private boolean hasKey(int order, long firmAndInstrument, ClientOrderId clientOrderId) {
-    return isLive(order)
-        && getWord(order, FIRM_AND_INSTRUMENT) == firmAndInstrument
+    long[] page = records.getPage(order);
+    int offset = getOffset(order);
+    long idReference = page[offset + CLIENT_ORDER_ID];
+    return page[offset + REMAINING_QUANTITY] > 0
+        && page[offset + FIRM_AND_INSTRUMENT] == firmAndInstrument
         && (clientOrderId.isNumber()
-            ? getWord(order, CLIENT_ORDER_ID) == clientOrderId.getNumber()
-            : loadClientOrderId(order, storedId).equals(clientOrderId));
+            ? idReference == clientOrderId.getNumber()
+            : clientOrderIds.loadId(idReference, storedId).equals(clientOrderId));
   }
 
   /** Returns the reference that the record must hold for {@code clientOrderId}. */
@@ -520,11 +542,15 @@ public final class OrderStore {
   }
 
   private long getWord(int order, int word) {
-    return records.getWord(order, WORD_COUNT, word);
+    return records.getPage(order)[getOffset(order) + word];
   }
 
   private void setWord(int order, int word, long value) {
-    records.setWord(order, WORD_COUNT, word, value);
+    records.getWritablePage(order)[getOffset(order) + word] = value;
+  }
+
+  private static int getOffset(int order) {
+    return RecordPool.getOffset(order, WORD_COUNT);
   }
 
   private static long packInts(int high, int low) {

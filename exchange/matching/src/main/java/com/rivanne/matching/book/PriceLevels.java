@@ -11,7 +11,7 @@ import static com.rivanne.matching.book.LevelTree.NO_RANK;
  * <p>The best levels of a side are in a <em>window</em>: an array of consecutive ticks with a
  * bitmap of those in use. All others are <em>far</em> levels in a {@link LevelTree}. Every far
  * level is worse than every level of the window, and a side with levels has one in the window. The
- * windows grow from 64 to 4,096 ticks in a book with many far levels. Except then, an operation
+ * windows grow from 64 to 16,384 ticks in a book with many far levels. Except then, an operation
  * moves at most 64 levels into a window, so its amortized time is logarithmic.
  *
  * <p>A level's handle is valid until the next call that adds a quantity or removes a level. This is
@@ -21,8 +21,11 @@ abstract class PriceLevels {
   // The ticks of one word of a bitmap.
   private static final int GROUP_TICKS = Long.SIZE;
   private static final int GROUP_SHIFT = 6;
-  private static final int MAX_WINDOW_TICKS = 4096;
+  private static final int MAX_WINDOW_TICKS = 16_384;
   private static final int GROWTH_FACTOR = 4;
+  private static final int MIN_FAR_LEVEL_LIMIT = 16;
+  private static final int FAR_LEVEL_LIMIT_DIVISOR = 32_768;
+  private static final int MAX_PROMOTED_LEVELS = 64;
   private static final int NO_INDEX = -1;
 
   // The words of a side's header.
@@ -36,11 +39,11 @@ abstract class PriceLevels {
   private static final int QUEUE = 1;
   private static final int LEVEL_WORDS = 2;
 
-  // The words of the two sides' bitmaps alternate.
-  private static final int FIRST_BITMAP = 2 * HEADER_WORDS;
   // A copy of the selected level of a tree.
-  private static final int FAR_LEVEL = FIRST_BITMAP + 2 * MAX_WINDOW_TICKS / GROUP_TICKS;
-  private static final int FIRST_WINDOW = FAR_LEVEL + LEVEL_WORDS;
+  private static final int FAR_LEVEL = 0;
+  private static final int FIRST_HEADER = FAR_LEVEL + LEVEL_WORDS;
+  // The words of the two sides' bitmaps alternate. The windows follow them.
+  private static final int FIRST_BITMAP = FIRST_HEADER + 2 * HEADER_WORDS;
 
   private final LevelTree[] farLevels;
   private final long tickSize;
@@ -103,6 +106,12 @@ abstract class PriceLevels {
     return getLevel(side, (int) toIndex(side, rank) & (windowTicks - 1));
   }
 
+  /** Reads the bitmap word of a level into the CPU cache, and returns an arbitrary value. */
+  final long preloadBitmap(int level) {
+    int position = (level - getFirstLevel(windowTicks)) >> 1;
+    return words[getBitmapWord(0, position & (windowTicks - 1))];
+  }
+
   final long getQuantity(int level) {
     return words[level + QUANTITY];
   }
@@ -129,7 +138,7 @@ abstract class PriceLevels {
 
   /** Subtracts {@code quantity} from the existing level at {@code rank}, and returns it. */
   final int subtractQuantity(int side, long rank, long quantity) {
-    if (rank <= words[side * HEADER_WORDS + BEST_FAR_RANK]) {
+    if (rank <= words[getHeader(side) + BEST_FAR_RANK]) {
       farLevels[side].subtractQuantity(rank, quantity);
       return copyFarLevel(side);
     }
@@ -162,15 +171,17 @@ abstract class PriceLevels {
     words[level + QUEUE] = queue;
     // Whether a level empties is unpredictable, so its bit is cleared without a branch.
     long emptyBit = (words[level + QUANTITY] - 1) >>> 63;
-    int index = ((level - FIRST_WINDOW) >> 1) & (windowTicks - 1);
+    int index = ((level - getFirstLevel(windowTicks)) >> 1) & (windowTicks - 1);
     words[getBitmapWord(side, index)] &= ~(emptyBit << index);
     int bestIndex = getBestIndex(side);
-    long bits = words[getBitmapWord(side, bestIndex)];
-    if (bits != 0) {
-      words[side * HEADER_WORDS + BEST_INDEX] = getHighestIndex(bestIndex, bits);
-    } else {
-      findBestLevel(side);
-    }
+    updateBestIndex(side, bestIndex, words[getBitmapWord(side, bestIndex)]);
+  }
+
+  /** Removes {@code bestLevel}, whose quantity is zero. */
+  final void removeBestLevel(int side, int bestLevel) {
+    words[bestLevel + QUEUE] = EMPTY_QUEUE;
+    int bestIndex = getBestIndex(side);
+    updateBestIndex(side, bestIndex, words[getBitmapWord(side, bestIndex)] ^= 1L << bestIndex);
   }
 
   /**
@@ -230,7 +241,7 @@ abstract class PriceLevels {
   }
 
   private boolean isInWindow(int side, long index, long rank) {
-    return (index & -windowTicks) == 0 && rank > words[side * HEADER_WORDS + BEST_FAR_RANK];
+    return (index & -windowTicks) == 0 && rank > words[getHeader(side) + BEST_FAR_RANK];
   }
 
   /** Makes the window the home of {@code rank}, or returns false if it is too far from the best. */
@@ -239,7 +250,7 @@ abstract class PriceLevels {
     long depthTicks = rank < bestRank ? toTicks(bestRank - rank) : 0;
     if (windowTicks < MAX_WINDOW_TICKS
         && depthTicks < MAX_WINDOW_TICKS / 2
-        && farLevels[side].getLevelCount() > windowTicks / 4) {
+        && farLevels[side].getLevelCount() > getFarLevelLimit()) {
       growWindows();
     }
     if (bestRank == NO_RANK || (toIndex(side, rank) & -windowTicks) != 0) {
@@ -248,12 +259,16 @@ abstract class PriceLevels {
       }
       moveWindow(side, Math.max(rank, bestRank));
     }
-    long bestFarRank = farLevels[side].getBestRank();
-    if (rank < bestFarRank && toTicks(bestFarRank - rank) >= GROUP_TICKS) {
-      return false;
-    }
-    promoteLevels(side, rank);
-    return true;
+    promoteLevels(side, rank, MAX_PROMOTED_LEVELS);
+    return rank > farLevels[side].getBestRank();
+  }
+
+  /**
+   * A far level costs several dependent cache misses, so windows grow early. The limit is
+   * quadratic, so that few orders cannot claim the largest windows, which take 516 KB.
+   */
+  private int getFarLevelLimit() {
+    return Math.max(MIN_FAR_LEVEL_LIMIT, windowTicks * windowTicks / FAR_LEVEL_LIMIT_DIVISOR);
   }
 
   private void growWindows() {
@@ -266,7 +281,7 @@ abstract class PriceLevels {
     for (int side = 0; side < farLevels.length; side++) {
       if (farLevels[side].getBestRank() != NO_RANK) {
         moveWindow(side, farLevels[side].getBestRank());
-        promoteLevels(side, getRank(side, 0));
+        promoteLevels(side, getRank(side, 0), windowTicks);
       }
     }
   }
@@ -278,9 +293,18 @@ abstract class PriceLevels {
     words = newWords;
   }
 
+  /** {@code bits} describe the group of {@code bestIndex}, whose level may have been removed. */
+  private void updateBestIndex(int side, int bestIndex, long bits) {
+    if (bits != 0) {
+      words[getHeader(side) + BEST_INDEX] = getHighestIndex(bestIndex, bits);
+    } else {
+      findBestLevel(side);
+    }
+  }
+
   /** Continues below a group of ticks whose last level was the best and has been removed. */
   private void findBestLevel(int side) {
-    int header = side * HEADER_WORDS;
+    int header = getHeader(side);
     words[header + BEST_INDEX] = findIndexBelow(side, getBestIndex(side));
     if (getBestIndex(side) == NO_INDEX && words[header + BEST_FAR_RANK] != NO_RANK) {
       moveWindow(side, words[header + BEST_FAR_RANK]);
@@ -291,12 +315,12 @@ abstract class PriceLevels {
   private void moveWindow(int side, long bestRank) {
     demoteLevels(side);
     // Five eighths of the window are below the best level.
-    words[side * HEADER_WORDS + BASE_RANK] = bestRank - windowTicks / 8 * 5L * tickSize;
-    promoteLevels(side, bestRank);
+    words[getHeader(side) + BASE_RANK] = bestRank - windowTicks / 8 * 5L * tickSize;
+    promoteLevels(side, bestRank, 1);
   }
 
   private void demoteLevels(int side) {
-    int header = side * HEADER_WORDS;
+    int header = getHeader(side);
     LevelTree tree = farLevels[side];
     // In ascending order, which appends to the tree's last leaf.
     for (int groupIndex = 0; groupIndex <= getBestIndex(side); groupIndex += GROUP_TICKS) {
@@ -315,13 +339,13 @@ abstract class PriceLevels {
   }
 
   /**
-   * Moves the far levels at {@code minRank} or higher into the window. The others wait until they
-   * are needed, so a best price that jumps back and forth moves few levels.
+   * Moves up to {@code maxCount} far levels at {@code minRank} or higher into the window. The
+   * others wait until they are needed, so a best price that jumps back and forth moves few levels.
    */
-  private void promoteLevels(int side, long minRank) {
-    int header = side * HEADER_WORDS;
+  private void promoteLevels(int side, long minRank, int maxCount) {
+    int header = getHeader(side);
     LevelTree tree = farLevels[side];
-    while (tree.getBestRank() >= minRank) {
+    for (int count = 0; count < maxCount && tree.getBestRank() >= minRank; count++) {
       int index = (int) toIndex(side, tree.getBestRank());
       int level = getLevel(side, index);
       markLevel(side, index);
@@ -334,7 +358,7 @@ abstract class PriceLevels {
 
   private int copyFarLevel(int side) {
     LevelTree tree = farLevels[side];
-    words[side * HEADER_WORDS + BEST_FAR_RANK] = tree.getBestRank();
+    words[getHeader(side) + BEST_FAR_RANK] = tree.getBestRank();
     words[FAR_LEVEL + QUANTITY] = tree.getSelectedQuantity();
     words[FAR_LEVEL + QUEUE] = tree.getSelectedQueue();
     return FAR_LEVEL;
@@ -344,19 +368,19 @@ abstract class PriceLevels {
     LevelTree tree = farLevels[side];
     if (queue == EMPTY_QUEUE) {
       tree.removeSelectedLevel();
-      words[side * HEADER_WORDS + BEST_FAR_RANK] = tree.getBestRank();
+      words[getHeader(side) + BEST_FAR_RANK] = tree.getBestRank();
     } else {
       tree.setSelectedQueue(queue);
     }
   }
 
   private long getRank(int side, int index) {
-    return words[side * HEADER_WORDS + BASE_RANK] + index * tickSize;
+    return words[getHeader(side) + BASE_RANK] + index * tickSize;
   }
 
   /** Returns a value outside 0 to {@code windowTicks - 1} for a rank outside the window. */
   private long toIndex(int side, long rank) {
-    return toTicks(rank - words[side * HEADER_WORDS + BASE_RANK]);
+    return toTicks(rank - words[getHeader(side) + BASE_RANK]);
   }
 
   /** Divides a non-negative multiple of the tick size by it. A bijection on all longs. */
@@ -365,16 +389,16 @@ abstract class PriceLevels {
   }
 
   private int getLevel(int side, int index) {
-    return FIRST_WINDOW + (side * windowTicks + index) * LEVEL_WORDS;
+    return getFirstLevel(windowTicks) + (side * windowTicks + index) * LEVEL_WORDS;
   }
 
   private int getBestIndex(int side) {
-    return (int) words[side * HEADER_WORDS + BEST_INDEX];
+    return (int) words[getHeader(side) + BEST_INDEX];
   }
 
   private void markLevel(int side, int index) {
     words[getBitmapWord(side, index)] |= 1L << index;
-    words[side * HEADER_WORDS + BEST_INDEX] = Math.max(getBestIndex(side), index);
+    words[getHeader(side) + BEST_INDEX] = Math.max(getBestIndex(side), index);
   }
 
   /** Returns the highest used index below {@code index}, or {@link #NO_INDEX}. */
@@ -391,6 +415,14 @@ abstract class PriceLevels {
     return NO_INDEX;
   }
 
+  private static int getHeader(int side) {
+    return FIRST_HEADER + side * HEADER_WORDS;
+  }
+
+  private static int getFirstLevel(int windowTicks) {
+    return FIRST_BITMAP + (windowTicks >> (GROUP_SHIFT - 1));
+  }
+
   private static int getBitmapWord(int side, int index) {
     return FIRST_BITMAP + 2 * (index >> GROUP_SHIFT) + side;
   }
@@ -401,8 +433,8 @@ abstract class PriceLevels {
   }
 
   private static long[] createWords(int windowTicks) {
-    long[] words = new long[FIRST_WINDOW + 2 * windowTicks * LEVEL_WORDS];
-    for (int header = 0; header < FIRST_BITMAP; header += HEADER_WORDS) {
+    long[] words = new long[getFirstLevel(windowTicks) + 2 * windowTicks * LEVEL_WORDS];
+    for (int header = FIRST_HEADER; header < FIRST_BITMAP; header += HEADER_WORDS) {
       words[header + BEST_INDEX] = NO_INDEX;
       words[header + BEST_FAR_RANK] = NO_RANK;
     }

@@ -23,6 +23,7 @@ public final class HashIndex {
   private static final int MAX_PREFIX_BITS = 16;
   private static final int MIN_SLOTS_PER_ENTRY = 4;
   private static final int RECENT_CAPACITY = 512;
+  private static final int SLOTS_PER_CACHE_LINE = 8;
   private static final int BUFFER_CAPACITY = 32;
   private static final long EMPTY = 0;
 
@@ -86,6 +87,15 @@ public final class HashIndex {
   public long preloadSlot(int hash) {
     long[] entries = getSegment(hash).entries;
     return entries[hash & (entries.length - 1)];
+  }
+
+  /** Reads all recent entries into the CPU cache. Returns an arbitrary value. */
+  public long preloadRecentEntries() {
+    long sum = 0;
+    for (int slot = 0; slot < RECENT_CAPACITY; slot += SLOTS_PER_CACHE_LINE) {
+      sum += recentEntries[slot];
+    }
+    return sum;
   }
 
   /** Returns 0 if {@code hash} has a recent entry, and otherwise 1, without a branch. */

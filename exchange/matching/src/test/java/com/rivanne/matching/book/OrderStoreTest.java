@@ -48,18 +48,19 @@ class OrderStoreTest {
     OrderBook book = new OrderBook(orders, 1);
     LevelMemory levels = orders.getLevelMemory();
     for (int round = 0; round < 2; round++) {
-      int[] handles = new int[5000];
+      int[] handles = new int[15_000];
       for (int index = 0; index < handles.length; index++) {
-        OrderRequest request = new OrderRequest().setFirm(1).setPrice(9000 - index).setQuantity(1);
+        OrderRequest request =
+            new OrderRequest().setFirm(1).setPrice(19_000 - index).setQuantity(1);
         request.getClientOrderId().setNumber(index + 1);
         handles[index] = book.addOrder(index + 1, request, 1);
       }
       orders.compactOrders(_ -> book);
       assertThat(book.sumTradableQuantity(Side.SELL, 1)).isEqualTo(handles.length);
-      assertThat(levels.estimateHeapBytes()).isGreaterThan((128 << 10) + 2000 * 100);
+      assertThat(levels.estimateHeapBytes()).isGreaterThan((512 << 10) + 4000 * 100);
 
       IntStream.of(handles).forEach(book::cancelOrder);
-      assertThat(levels.estimateHeapBytes()).isBetween(128L << 10, 136L << 10);
+      assertThat(levels.estimateHeapBytes()).isBetween(512L << 10, 524L << 10);
       orders.compactOrders(_ -> book);
       assertThat(levels.estimateHeapBytes()).isEqualTo(LevelMemory.BOOK_BYTES);
     }

@@ -30,7 +30,7 @@ class PriceLevelsTest {
   /** Enough levels accumulate for the largest window. */
   @Property(tries = 10, seed = "6")
   void shouldAgreeWithSortedMapInAWideBook(@ForAll long seed, @ForAll @IntRange(max = 1) int side) {
-    compareWithSortedMap(new SplittableRandom(seed), side, 100, 4096, 2000);
+    compareWithSortedMap(new SplittableRandom(seed), side, 100, 16_384, 2000);
   }
 
   /** Levels are mostly added and mostly removed in turn, for {@code phaseStepCount} steps. */
@@ -48,7 +48,11 @@ class PriceLevelsTest {
       } else if (random.nextBoolean()) {
         int level = levels.getBestLevel(side);
         long quantity = levels.takeQuantity(level, random.nextLong(1, 30));
-        recordReduction(levels, side, level, expected.lastKey(), quantity, expected);
+        if (expected.remove(expected.lastKey(), quantity)) {
+          levels.removeBestLevel(side, level);
+        } else {
+          recordReduction(levels, side, level, expected.lastKey(), quantity, expected);
+        }
       } else {
         long target = Objects.requireNonNullElse(expected.floorKey(rank), expected.firstKey());
         long quantity = Math.min(random.nextLong(1, 30), expected.getOrDefault(target, 0L));
