@@ -3,6 +3,7 @@ package com.rivanne.transport;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -10,53 +11,77 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Passes frames from one event loop to another, a buffer at a time. Buffers return for reuse. Owned
- * by the sending loop.
+ * Passes frames, and tasks in their order, from one event loop to another, a buffer at a time.
+ * Buffers return for reuse. Owned by the sending loop.
  */
 final class FramePipe {
   private static final int RETAINED_CAPACITY_BYTES = 1 << 20;
   // A stall of the receiver takes more buffers, which then become garbage.
   private static final int MAX_SPARE_BUFFER_COUNT = 8;
 
-  private final Queue<FrameEncoder> spareBuffers = new ConcurrentLinkedQueue<>();
-  private final AtomicLong unreadBytes = new AtomicLong();
-  private FrameEncoder openBuffer = new FrameEncoder(RETAINED_CAPACITY_BYTES);
+  /** A task that follows the frames before {@code offset}. */
+  private record Task(int offset, Consumer<Connection> write) {}
 
-  FrameEncoder getOpenBuffer() {
-    return openBuffer;
+  private static final class Buffer {
+    private final FrameEncoder frames = new FrameEncoder(RETAINED_CAPACITY_BYTES);
+    private final Queue<Task> tasks = new ArrayDeque<>();
+    private long taskBytes;
+
+    long getByteCount() {
+      return frames.getLength() + taskBytes;
+    }
   }
 
-  /** Returns the size of the frames that the receiver has not finished. */
+  private final Queue<Buffer> spareBuffers = new ConcurrentLinkedQueue<>();
+  private final AtomicLong unreadBytes = new AtomicLong();
+  private Buffer openBuffer = new Buffer();
+
+  FrameEncoder getEncoder() {
+    return openBuffer.frames;
+  }
+
+  /** Returns the size of the frames and tasks that the receiver has not finished. */
   long getQueuedBytes() {
-    return openBuffer.getLength() + unreadBytes.get();
+    return openBuffer.getByteCount() + unreadBytes.get();
+  }
+
+  void addTask(int byteCount, Consumer<Connection> write) {
+    openBuffer.tasks.add(new Task(openBuffer.frames.getLength(), write));
+    openBuffer.taskBytes += byteCount;
   }
 
   static void copyFrame(ByteReader frame, ByteWriter target) {
     target.writeBytes(frame.getArray(), frame.getPosition(), frame.getRemaining());
   }
 
-  /** Lets {@code receiver} take each frame of the open buffer, in one task of {@code executor}. */
-  void sendFrames(Executor executor, Consumer<ByteReader> receiver) {
-    FrameEncoder buffer = openBuffer;
-    if (buffer.getLength() == 0) {
+  /** Delivers the open buffer to {@code receiver} and {@code connection}, on {@code executor}. */
+  void sendBuffer(Executor executor, Connection connection, ConnectionHandler receiver) {
+    Buffer buffer = openBuffer;
+    if (buffer.frames.getLength() == 0 && buffer.tasks.isEmpty()) {
       return;
     }
-    FrameEncoder spareBuffer = spareBuffers.poll();
-    openBuffer = spareBuffer != null ? spareBuffer : new FrameEncoder(RETAINED_CAPACITY_BYTES);
-    unreadBytes.addAndGet(buffer.getLength());
-    executor.execute(() -> deliverFrames(buffer, receiver));
+    Buffer spareBuffer = spareBuffers.poll();
+    openBuffer = spareBuffer != null ? spareBuffer : new Buffer();
+    unreadBytes.addAndGet(buffer.getByteCount());
+    executor.execute(() -> deliverBuffer(buffer, connection, receiver));
   }
 
-  private void deliverFrames(FrameEncoder buffer, Consumer<ByteReader> receiver) {
+  private void deliverBuffer(Buffer buffer, Connection connection, ConnectionHandler receiver) {
     ByteReader frame = new ByteReader();
-    for (int offset = 0; offset < buffer.getLength(); ) {
-      int payloadBytes = LittleEndian.getInt(buffer.getArray(), offset);
-      offset += FrameEncoder.HEADER_BYTES;
-      receiver.accept(frame.wrap(buffer.getArray(), offset, payloadBytes));
-      offset += payloadBytes;
+    byte[] bytes = buffer.frames.getArray();
+    for (int offset = 0; offset < buffer.frames.getLength() || !buffer.tasks.isEmpty(); ) {
+      if (!buffer.tasks.isEmpty() && buffer.tasks.element().offset() == offset) {
+        buffer.tasks.remove().write().accept(connection);
+      } else {
+        int payloadBytes = LittleEndian.getInt(bytes, offset);
+        offset += FrameEncoder.HEADER_BYTES;
+        receiver.onFrame(connection, frame.wrap(bytes, offset, payloadBytes));
+        offset += payloadBytes;
+      }
     }
-    unreadBytes.addAndGet(-buffer.getLength());
-    buffer.clear();
+    unreadBytes.addAndGet(-buffer.getByteCount());
+    buffer.frames.clear();
+    buffer.taskBytes = 0;
     if (spareBuffers.size() < MAX_SPARE_BUFFER_COUNT) {
       spareBuffers.add(buffer);
     }

@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,19 @@ public final class OffloadableConnection implements Connection {
     }
   }
 
+  /**
+   * Lets {@code write} encode frames on the loop that has the socket, in order with all other
+   * frames. It counts as {@code byteCount} queued bytes until then, and may not run after a close.
+   */
+  public void offloadWrite(int byteCount, Consumer<Connection> write) {
+    if (localSocket != null) {
+      write.accept(localSocket);
+    } else if (!closed) {
+      output.addTask(byteCount, write);
+      outputTask.requestRun();
+    }
+  }
+
   @Override
   public int getPeerNodeId() {
     return peerNodeId;
@@ -79,7 +93,7 @@ public final class OffloadableConnection implements Connection {
 
   @Override
   public ByteWriter beginFrame() {
-    return localSocket != null ? localSocket.beginFrame() : output.getOpenBuffer().beginFrame();
+    return localSocket != null ? localSocket.beginFrame() : output.getEncoder().beginFrame();
   }
 
   @Override
@@ -88,9 +102,9 @@ public final class OffloadableConnection implements Connection {
       localSocket.endFrame();
       return;
     }
-    output.getOpenBuffer().endFrame();
+    output.getEncoder().endFrame();
     if (closed) {
-      output.getOpenBuffer().clear();
+      output.getEncoder().clear();
     } else {
       outputTask.requestRun();
     }
@@ -135,8 +149,9 @@ public final class OffloadableConnection implements Connection {
   }
 
   private void sendOutput() {
-    if (remoteHandler != null) {
-      output.sendFrames(remoteHandler::executeWrites, remoteHandler::writeFrame);
+    if (remoteHandler != null && !closed) {
+      output.sendBuffer(
+          remoteHandler::executeWrites, remoteHandler.socket, OffloadableConnection::writeFrame);
     }
   }
 
@@ -144,7 +159,7 @@ public final class OffloadableConnection implements Connection {
     if (closed) {
       return;
     }
-    output.getOpenBuffer().discardOpenFrame();
+    output.getEncoder().discardOpenFrame();
     sendOutput();
     closed = true;
     if (remoteHandler != null) {
@@ -157,12 +172,17 @@ public final class OffloadableConnection implements Connection {
     if (closed) {
       target.socketLoop.execute(target.socket::close);
     } else if (target.isLocal()) {
-      output.sendFrames(Runnable::run, target::writeFrame);
+      output.sendBuffer(Runnable::run, target.socket, OffloadableConnection::writeFrame);
       localSocket = target.socket;
     } else {
       remoteHandler = target;
       sendOutput();
     }
+  }
+
+  private static void writeFrame(Connection socket, ByteReader frame) {
+    FramePipe.copyFrame(frame, socket.beginFrame());
+    socket.endFrame();
   }
 
   private void deliverFrame(ByteReader frame) {
@@ -205,8 +225,8 @@ public final class OffloadableConnection implements Connection {
     @Override
     public void onFrame(Connection source, ByteReader frame) {
       if (!isLocal()) {
-        FramePipe.copyFrame(frame, input.getOpenBuffer().beginFrame());
-        input.getOpenBuffer().endFrame();
+        FramePipe.copyFrame(frame, input.getEncoder().beginFrame());
+        input.getEncoder().endFrame();
         inputTask.requestRun();
       } else if (!closed) {
         handler.onFrame(OffloadableConnection.this, frame);
@@ -240,13 +260,8 @@ public final class OffloadableConnection implements Connection {
           });
     }
 
-    private void writeFrame(ByteReader frame) {
-      FramePipe.copyFrame(frame, socket.beginFrame());
-      socket.endFrame();
-    }
-
     private void sendInput() {
-      input.sendFrames(loop, OffloadableConnection.this::deliverFrame);
+      input.sendBuffer(loop, OffloadableConnection.this, (source, frame) -> deliverFrame(frame));
     }
 
     private void returnSocket() {

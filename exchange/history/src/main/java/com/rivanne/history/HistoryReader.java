@@ -288,7 +288,8 @@ public final class HistoryReader {
    *     head if that is at least the last sequence during the callback
    */
   public void readReports(long afterSequence, ReportSink page, LongConsumer callback) {
-    ReportGenerator generator = new ReportGenerator(shard, page, Math.max(0, afterSequence));
+    ReportGenerator generator =
+        new ReportGenerator(shard, ReportTarget.adaptSink(page), Math.max(0, afterSequence));
     Runnable finishPage =
         () -> {
           long position = generator.getThroughSequence();

@@ -1,107 +1,137 @@
 package com.rivanne.history;
 
+import com.rivanne.cluster.shard.ReportRows;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.Side;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Turns events into reports, for the live feed and for pages alike. Not thread-safe. */
 final class ReportGenerator {
+  // The attributes of a fill's two reports, by the ordinal of the event's side.
+  private static final int[] AGGRESSIVE_FILLS =
+      listAttributes(side -> createFill(side).setAggressor(true));
+  private static final int[] PASSIVE_FILLS = listAttributes(side -> createFill(side.getOpposite()));
+  private static final int AUCTION_BUY = createFill(Side.BUY).setAuctionFill(true).getAttributes();
+  private static final int AUCTION_SELL =
+      createFill(Side.SELL).setAuctionFill(true).getAttributes();
+
   private final int shard;
-  private final ReportSink sink;
-  private final ExecutionReport report = new ExecutionReport();
+  private final ReportTarget target;
+  // Packs the attributes of an order event.
+  private final ExecutionReport orderEvent = new ExecutionReport();
   private long throughSequence;
 
-  ReportGenerator(int shard, ReportSink sink, long afterSequence) {
+  ReportGenerator(int shard, ReportTarget target, long afterSequence) {
     this.shard = shard;
-    this.sink = sink;
+    this.target = target;
     this.throughSequence = afterSequence;
   }
 
-  /** Returns the sequence up to which the sink has been offered every report. */
+  /** Returns the sequence up to which the target has been offered every report. */
   long getThroughSequence() {
     return throughSequence;
   }
 
-  /** Offers the reports of {@code range} until the sink is full. */
+  /** Offers the reports of {@code range} until the target is full. */
   void emitPage(BlockRange range) {
     range.visitEvents(
         event -> {
           emitReports(event);
-          return !sink.isFull();
+          return !target.isFull();
         });
   }
 
   /** Offers those reports of {@code event} that follow {@link #getThroughSequence}. */
   void emitReports(Event event) {
-    if (event.sequence > throughSequence) {
-      long totalQuantity = event.request.getQuantity();
-      long remaining = event.remainingQuantity;
-      switch (event.getType()) {
-        case ACCEPTED -> emitOwnReport(event, ReportKind.ACCEPTED, totalQuantity, remaining);
-        case REPLACED -> emitOwnReport(event, ReportKind.REPLACED, totalQuantity, remaining);
-        case CANCELLED, EXPIRED -> emitOwnReport(event, ReportKind.CANCELLED, remaining, 0);
-        case FILL, AUCTION_FILL ->
-            emitOwnReport(event, ReportKind.FILL, event.fillQuantity, remaining);
-        case MASS_CANCELLED, REJECTED, CONTINUATION, GAP, PADDING -> {}
+    EventType type = event.getType();
+    if (type == EventType.FILL) {
+      int side = event.getSide().ordinal();
+      emitFill(event, AGGRESSIVE_FILLS[side], PASSIVE_FILLS[side]);
+    } else if (type == EventType.AUCTION_FILL) {
+      emitFill(event, AUCTION_BUY, AUCTION_SELL);
+    } else if (event.sequence > throughSequence) {
+      if (type == EventType.ACCEPTED) {
+        emitOrderEvent(event, ReportKind.ACCEPTED);
+      } else if (type == EventType.CANCELLED || type == EventType.EXPIRED) {
+        emitOrderEvent(event, ReportKind.CANCELLED);
+      } else if (type == EventType.REPLACED) {
+        emitOrderEvent(event, ReportKind.REPLACED);
       }
     }
-    if (event.getLastSequence() > throughSequence) {
-      if (event.getType().isFill()) {
-        emitPassiveFill(event);
-      }
-      throughSequence = event.getLastSequence();
+    throughSequence = Math.max(throughSequence, event.getLastSequence());
+  }
+
+  private void emitOrderEvent(Event event, ReportKind kind) {
+    ReportRows rows = target.beginReport(event.request.getFirm(), kind);
+    if (rows == null) {
+      return;
+    }
+    boolean cancelled = kind == ReportKind.CANCELLED;
+    orderEvent
+        .setKind(kind)
+        .setSide(event.getSide())
+        .setCancelCause(cancelled ? event.getCancelCause() : CancelCause.NONE);
+    appendOwnReport(rows, event, orderEvent.getAttributes());
+    long remaining = event.remainingQuantity;
+    rows.setAmounts(
+        event.orderPrice,
+        cancelled ? remaining : event.request.getQuantity(),
+        cancelled ? 0 : remaining,
+        0);
+    target.endReport(rows);
+  }
+
+  private void emitFill(Event event, int ownAttributes, int passiveAttributes) {
+    ReportRows rows = beginFill(event.sequence, event.request.getFirm());
+    if (rows != null) {
+      appendOwnReport(rows, event, ownAttributes);
+      endFill(rows, event, event.remainingQuantity);
+    }
+    rows = beginFill(event.sequence + 1, event.passiveFirm);
+    if (rows != null) {
+      rows.appendReport(
+          passiveAttributes,
+          event.passiveFirm,
+          event.request.getInstrumentId(),
+          OrderIds.createOrderId(shard, event.passiveOrderSequence),
+          event.passiveClientOrderId);
+      rows.setEvent(event.sequence + 1, event.epoch, event.timeUs);
+      endFill(rows, event, event.passiveRemainingQuantity);
     }
   }
 
-  private void emitOwnReport(Event event, ReportKind kind, long quantity, long openQuantity) {
-    if (!sink.isSelected(event.request.getFirm(), kind)) {
-      return;
-    }
-    boolean isFill = kind == ReportKind.FILL;
-    boolean isAuctionFill = event.getType() == EventType.AUCTION_FILL;
-    report.getClientOrderId().copyFrom(event.getOrderClientOrderId());
-    sink.onReport(
-        report
-            .setKind(kind)
-            .setSequence(event.sequence)
-            .setEpoch(event.epoch)
-            .setTimeUs(event.timeUs)
-            .setFirm(event.request.getFirm())
-            .setInstrumentId(event.request.getInstrumentId())
-            .setOrderId(OrderIds.createOrderId(shard, event.orderSequence))
-            .setSide(event.getSide())
-            .setPrice(isFill ? event.fillPrice : event.orderPrice)
-            .setQuantity(quantity)
-            .setRemainingQuantity(openQuantity)
-            .setFillSequence(isFill ? event.fillSequence : 0)
-            .setCancelCause(
-                kind == ReportKind.CANCELLED ? event.getCancelCause() : CancelCause.NONE)
-            .setAuctionFill(isAuctionFill)
-            .setAggressor(isFill && !isAuctionFill));
+  private @Nullable ReportRows beginFill(long sequence, int firm) {
+    return sequence > throughSequence ? target.beginReport(firm, ReportKind.FILL) : null;
   }
 
-  private void emitPassiveFill(Event event) {
-    if (!sink.isSelected(event.passiveFirm, ReportKind.FILL)) {
-      return;
-    }
-    report.getClientOrderId().copyFrom(event.passiveClientOrderId);
-    sink.onReport(
-        report
-            .setKind(ReportKind.FILL)
-            .setSequence(event.getLastSequence())
-            .setEpoch(event.epoch)
-            .setTimeUs(event.timeUs)
-            .setFirm(event.passiveFirm)
-            .setInstrumentId(event.request.getInstrumentId())
-            .setOrderId(OrderIds.createOrderId(shard, event.passiveOrderSequence))
-            .setSide(event.getSide().getOpposite())
-            .setPrice(event.fillPrice)
-            .setQuantity(event.fillQuantity)
-            .setRemainingQuantity(event.passiveRemainingQuantity)
-            .setFillSequence(event.fillSequence)
-            .setCancelCause(CancelCause.NONE)
-            .setAuctionFill(event.getType() == EventType.AUCTION_FILL)
-            .setAggressor(false));
+  private void endFill(ReportRows rows, Event event, long remainingQuantity) {
+    rows.setAmounts(event.fillPrice, event.fillQuantity, remainingQuantity, event.fillSequence);
+    target.endReport(rows);
+  }
+
+  private void appendOwnReport(ReportRows rows, Event event, int attributes) {
+    rows.appendReport(
+        attributes,
+        event.request.getFirm(),
+        event.request.getInstrumentId(),
+        OrderIds.createOrderId(shard, event.orderSequence),
+        event.getOrderClientOrderId());
+    rows.setEvent(event.sequence, event.epoch, event.timeUs);
+  }
+
+  private static ExecutionReport createFill(Side side) {
+    return new ExecutionReport().setKind(ReportKind.FILL).setSide(side);
+  }
+
+  private static int[] listAttributes(Function<Side, ExecutionReport> createReport) {
+    return Arrays.stream(Side.values())
+        .map(createReport)
+        .mapToInt(ExecutionReport::getAttributes)
+        .toArray();
   }
 }

@@ -5,7 +5,6 @@ import com.rivanne.protocol.ReportKind;
 
 /** Receives reports in sequence order. */
 public interface ReportSink {
-  /** A sink that filters its reports later may also select others. */
   boolean isSelected(int firm, ReportKind kind);
 
   /** Takes a selected report, whose holder is valid only during the call. */

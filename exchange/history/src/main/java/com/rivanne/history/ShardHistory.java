@@ -258,8 +258,13 @@ public final class ShardHistory {
 
   /** Sets the sink that gets each later report while its event is recorded. */
   public void setLiveSink(@Nullable ReportSink sink) {
+    setLiveTarget(sink == null ? null : ReportTarget.adaptSink(sink));
+  }
+
+  /** As {@link #setLiveSink}, without decoding the reports. */
+  public void setLiveTarget(@Nullable ReportTarget target) {
     recorder.setLiveReports(
-        sink == null ? null : new ReportGenerator(shard, sink, getLastSequence()));
+        target == null ? null : new ReportGenerator(shard, target, getLastSequence()));
   }
 
   /** Runs {@code task} in a later iteration of the loop, unless the history has stopped. */

@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.ReportSink;
+import com.rivanne.history.ReportTarget;
 import com.rivanne.load.traffic.RequestGenerator;
 import com.rivanne.load.traffic.RequestTracker;
 import com.rivanne.load.traffic.TrafficPlan;
@@ -71,7 +72,7 @@ final class FlowRecorder implements AutoCloseable {
     shards = new ShardGroup(venue);
     for (int shard = 0; shard < venue.shardCount(); shard++) {
       logs.add(new ShardLog(shard));
-      shards.setLiveSink(shard, logs.getLast());
+      shards.setLiveTarget(shard, ReportTarget.adaptSink(logs.getLast()));
     }
   }
 

@@ -15,7 +15,7 @@ final class LogReplayer implements AutoCloseable {
     leaders = new LeaderOutput[leaderCount];
     for (int shard = 0; shard < leaderCount; shard++) {
       leaders[shard] = new LeaderOutput();
-      shards.setLiveSink(shard, leaders[shard]);
+      shards.setLiveTarget(shard, leaders[shard]);
     }
   }
 

@@ -3,7 +3,7 @@ package com.rivanne.benchmarks;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.PrefetchedRequests;
-import com.rivanne.history.ReportSink;
+import com.rivanne.history.ReportTarget;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.RecordWindow;
@@ -40,8 +40,8 @@ final class ShardGroup implements AutoCloseable {
     }
   }
 
-  void setLiveSink(int shard, ReportSink sink) {
-    shards[shard].getHistory().setLiveSink(sink);
+  void setLiveTarget(int shard, ReportTarget target) {
+    shards[shard].getHistory().setLiveTarget(target);
   }
 
   /** Builds an entry as a leader does, and blocks whenever a request waits for a search. */

@@ -151,8 +151,17 @@ class OffloadableConnectionTest {
     switch (random.nextInt(4)) {
       case 0 -> connection.offloadSocket(server.getEventLoop(random.nextInt(1, 3)));
       case 1 -> connection.reclaimSocket();
+      case 2 -> {
+        int number = serverEnd.sentCount++;
+        connection.offloadWrite(Integer.BYTES, socket -> sendNumber(socket, number));
+      }
       default -> serverEnd.sendNumbers(random.nextInt(3));
     }
+  }
+
+  private static void sendNumber(Connection target, int number) {
+    target.beginFrame().writeInt(number);
+    target.endFrame();
   }
 
   private static final class CountingPeer implements ConnectionHandler {
@@ -164,8 +173,7 @@ class OffloadableConnectionTest {
 
     void sendNumbers(int count) {
       for (int index = 0; index < count; index++) {
-        connection.beginFrame().writeInt(sentCount++);
-        connection.endFrame();
+        sendNumber(connection, sentCount++);
       }
     }
 

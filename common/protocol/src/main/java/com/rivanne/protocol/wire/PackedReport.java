@@ -48,30 +48,60 @@ public final class PackedReport {
   private long widths;
 
   public static void writeReport(ByteWriter writer, ExecutionReport report) {
-    ClientOrderId id = report.getClientOrderId();
+    writeReport(
+        writer,
+        report.getAttributes(),
+        report.getInstrumentId(),
+        report.getFirm(),
+        report.getSequence(),
+        report.getEpoch(),
+        report.getOrderId(),
+        report.getPrice(),
+        report.getQuantity(),
+        report.getRemainingQuantity(),
+        report.getFillSequence(),
+        report.getClientOrderId(),
+        report.getTimeUs());
+  }
+
+  /** Takes the fields of an {@link ExecutionReport}, in the order of their encoding. */
+  public static void writeReport(
+      ByteWriter writer,
+      int attributes,
+      int instrumentId,
+      int firm,
+      long sequence,
+      long epoch,
+      long orderId,
+      long price,
+      long quantity,
+      long remainingQuantity,
+      long fillSequence,
+      ClientOrderId id,
+      long timeUs) {
     int start = writer.reserveBytes(MAX_BYTES);
     byte[] target = writer.getArray();
     // The widths are the top three bytes of this word, and the next offset is its low half.
     long state = start + (long) HEAD_BYTES;
-    state = writeInteger(target, state, 0, report.getSequence());
-    state = writeInteger(target, state, 1, report.getEpoch());
-    state = writeInteger(target, state, 2, report.getOrderId());
-    state = writeInteger(target, state, 3, report.getPrice());
-    state = writeInteger(target, state, 4, report.getQuantity());
-    state = writeInteger(target, state, 5, report.getRemainingQuantity());
-    state = writeInteger(target, state, 6, report.getFillSequence());
+    state = writeInteger(target, state, 0, sequence);
+    state = writeInteger(target, state, 1, epoch);
+    state = writeInteger(target, state, 2, orderId);
+    state = writeInteger(target, state, 3, price);
+    state = writeInteger(target, state, 4, quantity);
+    state = writeInteger(target, state, 5, remainingQuantity);
+    state = writeInteger(target, state, 6, fillSequence);
     state = writeInteger(target, state, 7, id.getNumber());
     int timeOffset = (int) state + id.getTextLength();
     if (id.getTextLength() > 0) {
       System.arraycopy(id.getTextBytes(), 0, target, (int) state, id.getTextLength());
     }
-    LittleEndian.putLong(target, timeOffset, report.getTimeUs());
+    LittleEndian.putLong(target, timeOffset, timeUs);
     writer.truncate(timeOffset + TIME_BYTES);
     // The low byte of this store is then overwritten by the firm.
     LittleEndian.putInt(target, start + WIDTHS_OFFSET - 1, (int) (state >>> Integer.SIZE));
-    LittleEndian.putInt(target, start + FIRM_OFFSET, report.getFirm());
-    LittleEndian.putShort(target, start + INSTRUMENT_OFFSET, report.getInstrumentId());
-    target[start + ATTRIBUTES_OFFSET] = (byte) report.getAttributes();
+    LittleEndian.putInt(target, start + FIRM_OFFSET, firm);
+    LittleEndian.putShort(target, start + INSTRUMENT_OFFSET, instrumentId);
+    target[start + ATTRIBUTES_OFFSET] = (byte) attributes;
     target[start] = (byte) (HAS_TIME | (writer.getLength() - start));
   }
 

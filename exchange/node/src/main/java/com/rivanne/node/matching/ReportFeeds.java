@@ -1,46 +1,48 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.FeedFilter;
+import com.rivanne.cluster.shard.ReportRows;
 import com.rivanne.cluster.shard.ReportWriter;
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
-import com.rivanne.history.ReportSink;
+import com.rivanne.history.ReportTarget;
 import com.rivanne.matching.ShardState;
-import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.ReportKind;
-import com.rivanne.protocol.wire.PackedReport;
 import com.rivanne.transport.Connection;
+import com.rivanne.transport.OffloadableConnection;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a shard's new reports to each link that selects them. The state machine only appends them
- * to one buffer, from which a separate pass routes them. A slow link never slows matching: its
- * frames are dropped, and its gateway fills the gap with pages. Owned by the shard's event loop.
+ * Streams a shard's new reports to each link that selects them. The state machine only appends a
+ * row for each, and the loop that has the link's socket encodes them. A slow link never slows
+ * matching: its frames are dropped, and its gateway fills the gap with pages. Owned by the shard's
+ * event loop.
  */
-final class ReportFeeds implements ReportSink {
+final class ReportFeeds implements ReportTarget {
   private final ShardState state;
-  private final MatchingConfig config;
+  private final int maxFrameBytes;
+  private final int maxLinkBacklogBytes;
   private final ReportRouter router;
-  private final ByteWriter reports;
-  private final ByteReader reader = new ByteReader();
-  // The links that have got a report in the current pass.
+  // The links whose feeds got a report since the last flush. One can appear twice.
   private final IntArrayList writtenLinks = new IntArrayList();
   private @Nullable Feed[] feedsByLink = {};
   private long announcedEpoch;
 
+  // Of the current report: its first link, and all its links if it has several.
+  private int firstLinkIndex;
+  private int @Nullable [] multipleLinks;
+
   ReportFeeds(ShardState state, MatchingConfig config, ReportRouter router) {
     this.router = router;
     this.state = state;
-    this.config = config;
-    reports = router.getReportBuffer();
+    maxFrameBytes = config.reportFrameBytes();
+    maxLinkBacklogBytes = config.maxLinkBacklogBytes();
     announcedEpoch = state.getEpochs().getOpenEpoch();
   }
 
   /** Starts a feed at the head of the history, and announces that position. */
-  Feed openFeed(int shard, Connection connection, int linkIndex) {
+  Feed openFeed(int shard, OffloadableConnection connection, int linkIndex) {
     Feed feed = new Feed(shard, connection, linkIndex);
     feedsByLink = Arrays.copyOf(feedsByLink, Math.max(feedsByLink.length, linkIndex + 1));
     feedsByLink[linkIndex] = feed;
@@ -59,80 +61,98 @@ final class ReportFeeds implements ReportSink {
    * seal, idle feeds also get a frame, with the open epoch.
    */
   void flushFeeds() {
-    if (!reports.isEmpty()) {
-      routeReports(state.getHistory().getLastSequence());
-    }
     long openEpoch = state.getEpochs().getOpenEpoch();
     if (openEpoch != announcedEpoch) {
       announcedEpoch = openEpoch;
       Arrays.stream(feedsByLink).filter(Objects::nonNull).forEach(Feed::sendThroughHead);
     }
-  }
-
-  @Override
-  public boolean isSelected(int firm, ReportKind kind) {
-    return router.maySelect(firm, kind);
-  }
-
-  @Override
-  public void onReport(ExecutionReport report) {
-    PackedReport.writeReport(reports, report);
-    if (reports.getLength() >= config.reportFrameBytes()) {
-      routeReports(report.getSequence());
-    }
-  }
-
-  /** Sends one frame to each link that selects a buffered report. */
-  private void routeReports(long throughSequence) {
-    byte[] bytes = reports.getArray();
-    reader.wrap(bytes, 0, reports.getLength());
-    while (reader.hasRemaining()) {
-      int offset = reader.getPosition();
-      int firm = PackedReport.skipReport(reader);
-      for (int linkIndex : router.findLinks(firm, PackedReport.isFillAt(bytes, offset))) {
-        Feed feed = Objects.requireNonNull(feedsByLink[linkIndex]);
-        if (!feed.frameOpen) {
-          writtenLinks.addInt(linkIndex);
-          feed.beginFrame(throughSequence);
-        }
-        if (!feed.lastFrameDropped) {
-          feed.frame.writeBytes(bytes, offset, reader.getPosition() - offset);
-        }
+    for (int index = 0; index < writtenLinks.size(); index++) {
+      int linkIndex = writtenLinks.getInt(index);
+      if (!router.getRows(linkIndex).isEmpty()) {
+        getFeed(linkIndex).sendThroughHead();
       }
     }
-    for (int index = 0; index < writtenLinks.size(); index++) {
-      Objects.requireNonNull(feedsByLink[writtenLinks.getInt(index)]).endFrame();
-    }
     writtenLinks.clear();
-    reports.clear();
+  }
+
+  @Override
+  public @Nullable ReportRows beginReport(int firm, ReportKind kind) {
+    int[] links = router.findLinks(firm, kind);
+    if (links.length == 0) {
+      return null;
+    }
+    if (links.length > 1) {
+      multipleLinks = links;
+    }
+    firstLinkIndex = links[0];
+    return prepareRows(firstLinkIndex);
+  }
+
+  @Override
+  public void endReport(ReportRows rows) {
+    if (multipleLinks != null) {
+      copyToOtherLinks(rows, multipleLinks);
+      multipleLinks = null;
+    }
+    sendIfFull(firstLinkIndex, rows);
+  }
+
+  private void copyToOtherLinks(ReportRows source, int[] links) {
+    for (int index = 1; index < links.length; index++) {
+      ReportRows rows = prepareRows(links[index]);
+      rows.appendLastReportOf(source);
+      sendIfFull(links[index], rows);
+    }
+  }
+
+  private ReportRows prepareRows(int linkIndex) {
+    ReportRows rows = router.getRows(linkIndex);
+    if (rows.isEmpty()) {
+      writtenLinks.addInt(linkIndex);
+    }
+    return rows;
+  }
+
+  private void sendIfFull(int linkIndex, ReportRows rows) {
+    if (rows.getByteCount() >= maxFrameBytes) {
+      getFeed(linkIndex).sendFrame(rows.getLastSequence());
+    }
+  }
+
+  private Feed getFeed(int linkIndex) {
+    return Objects.requireNonNull(feedsByLink[linkIndex]);
+  }
+
+  /** The header of a feed frame; see {@link ReportWriter#sendFeed}. */
+  private record FeedHeader(
+      int shard, long filterVersion, long afterSequence, long throughSequence, long openEpoch) {
+    void sendFrame(Connection target, ReportRows rows) {
+      rows.packReports(
+          ReportWriter.beginFeed(
+              target, shard, filterVersion, afterSequence, throughSequence, openEpoch));
+      target.endFrame();
+    }
   }
 
   /** The feed of one link. Its frames, dropped ones included, cover adjacent sequence ranges. */
   final class Feed {
     private final int shard;
-    private final Connection connection;
+    private final OffloadableConnection connection;
     private final int linkIndex;
     private final FeedFilter filter;
-    // Valid while a frame is open and not dropped.
-    private ByteWriter frame = reports;
-    private boolean frameOpen;
     private long afterSequence = state.getHistory().getLastSequence();
     private boolean lastFrameDropped;
 
-    private Feed(int shard, Connection connection, int linkIndex) {
+    private Feed(int shard, OffloadableConnection connection, int linkIndex) {
       this.shard = shard;
       this.connection = connection;
       this.linkIndex = linkIndex;
       filter = router.getFilter(linkIndex);
     }
 
-    /** Sends a frame without reports. Must not be called while an entry is being applied. */
+    /** Must not be called while another shard of the loop applies an entry. */
     void sendThroughHead() {
-      if (!reports.isEmpty()) {
-        throw new IllegalStateException("shard " + shard + " would skip buffered reports");
-      }
-      beginFrame(state.getHistory().getLastSequence());
-      endFrame();
+      sendFrame(state.getHistory().getLastSequence());
     }
 
     /** Sends a frame if the last one was dropped, because only a later frame shows the gap. */
@@ -142,27 +162,32 @@ final class ReportFeeds implements ReportSink {
       }
     }
 
-    private void beginFrame(long throughSequence) {
-      frameOpen = true;
-      lastFrameDropped = connection.getQueuedBytes() > config.maxLinkBacklogBytes();
+    private void sendFrame(long throughSequence) {
+      lastFrameDropped = connection.getQueuedBytes() > maxLinkBacklogBytes;
       if (!lastFrameDropped) {
-        frame =
-            ReportWriter.beginFeed(
-                connection,
-                shard,
-                filter.getVersion(),
-                afterSequence,
-                throughSequence,
-                state.getEpochs().getOpenEpoch());
+        long openEpoch = state.getEpochs().getOpenEpoch();
+        if (connection.isOffloaded()) {
+          offloadFrame(createHeader(throughSequence, openEpoch));
+        } else {
+          createHeader(throughSequence, openEpoch).sendFrame(connection, router.getRows(linkIndex));
+        }
       }
+      router.getRows(linkIndex).clear();
       afterSequence = throughSequence;
     }
 
-    private void endFrame() {
-      frameOpen = false;
-      if (!lastFrameDropped) {
-        connection.endFrame();
-      }
+    private FeedHeader createHeader(long throughSequence, long openEpoch) {
+      return new FeedHeader(shard, filter.getVersion(), afterSequence, throughSequence, openEpoch);
+    }
+
+    private void offloadFrame(FeedHeader header) {
+      ReportRows rows = router.takeRows(linkIndex);
+      connection.offloadWrite(
+          rows.getByteCount(),
+          socket -> {
+            header.sendFrame(socket, rows);
+            router.recycleRows(rows);
+          });
     }
   }
 }

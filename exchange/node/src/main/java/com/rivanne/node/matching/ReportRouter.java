@@ -2,8 +2,8 @@ package com.rivanne.node.matching;
 
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.ReportRows;
 import com.rivanne.cluster.shard.ReportSelection;
-import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;
 import java.util.ArrayList;
@@ -12,6 +12,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Finds the gateway links that select a report in constant time, however many there are. A
@@ -23,12 +25,14 @@ final class ReportRouter {
   private static final char MIXED_ROUTES = Character.MAX_VALUE;
   private static final int FIRMS_PER_BLOCK = 16;
   private static final int[] NO_LINKS = {};
+  private static final int MAX_SPARE_COUNT = 32;
 
   private final List<FeedFilter> filters = new ArrayList<>();
-  private final ByteWriter reportBuffer = new ByteWriter();
+  private final Queue<ReportRows> spareRows = new ConcurrentLinkedQueue<>();
   private final BitSet openLinks = new BitSet();
   private final RouteTable fillRoutes = new RouteTable(ReportKind.FILL);
   private final RouteTable orderEventRoutes = new RouteTable(ReportKind.ACCEPTED);
+  private ReportRows[] rowsByLink = {};
 
   /** Returns the index of a new link, whose filter is empty. */
   int addLink() {
@@ -36,6 +40,8 @@ final class ReportRouter {
     openLinks.set(linkIndex);
     if (linkIndex == filters.size()) {
       filters.add(new FeedFilter());
+      rowsByLink = Arrays.copyOf(rowsByLink, linkIndex + 1);
+      rowsByLink[linkIndex] = new ReportRows();
     }
     return linkIndex;
   }
@@ -53,10 +59,28 @@ final class ReportRouter {
   }
 
   /**
-   * Returns the buffer that a shard may use while it applies an entry, which stays in the cache.
+   * Returns the link's buffer, which a shard may use while it applies an entry. One for all shards
+   * stays in the CPU cache.
    */
-  ByteWriter getReportBuffer() {
-    return reportBuffer;
+  ReportRows getRows(int linkIndex) {
+    return rowsByLink[linkIndex];
+  }
+
+  /** Returns the link's buffer, which {@link #recycleRows} must get back, and replaces it. */
+  ReportRows takeRows(int linkIndex) {
+    ReportRows rows = rowsByLink[linkIndex];
+    ReportRows spare = spareRows.poll();
+    rowsByLink[linkIndex] = spare != null ? spare : new ReportRows();
+    return rows;
+  }
+
+  /** Thread-safe. */
+  void recycleRows(ReportRows rows) {
+    rows.clear();
+    // A stall of another loop takes more buffers, which then become garbage.
+    if (spareRows.size() < MAX_SPARE_COUNT) {
+      spareRows.add(rows);
+    }
   }
 
   void applyUpdate(int linkIndex, FeedUpdate update) {
@@ -69,16 +93,8 @@ final class ReportRouter {
   }
 
   /** Returns link indexes in an array that must not be modified. */
-  int[] findLinks(int firm, boolean isFill) {
-    return (isFill ? fillRoutes : orderEventRoutes).findLinks(firm);
-  }
-
-  /** Returns false only if no link selects the report. */
-  boolean maySelect(int firm, ReportKind kind) {
-    // Most firms subscribe to their fills, so a lookup here would rarely save an encoding.
-    return kind == ReportKind.FILL
-        ? fillRoutes.anyFirmSelected
-        : orderEventRoutes.findLinks(firm).length > 0;
+  int[] findLinks(int firm, ReportKind kind) {
+    return (kind == ReportKind.FILL ? fillRoutes : orderEventRoutes).findLinks(firm);
   }
 
   private void onFilterChange() {

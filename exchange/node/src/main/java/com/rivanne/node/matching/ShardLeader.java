@@ -13,8 +13,8 @@ import com.rivanne.node.control.DisconnectWatcher;
 import com.rivanne.node.control.GatewayFence;
 import com.rivanne.node.marketdata.MarketPublisher;
 import com.rivanne.replication.Replica;
-import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.OffloadableConnection;
 
 /**
  * Everything that a replica keeps only while it leads a shard in one term on one event loop. None
@@ -85,7 +85,7 @@ final class ShardLeader {
     this.reads = new ShardReads(loop, replica, state);
     this.reportScanner = new ReportScanner(loop, state.getHistory(), config.reportFrameBytes());
     this.dayPublisher = new DayPublisher(shard, state);
-    state.getHistory().setLiveSink(feeds);
+    state.getHistory().setLiveTarget(feeds);
     timeCorrector.checkTime();
     pipeline.start(state.isConfigured() ? null : ShardEntries.encodeConfigure(shardConfig));
   }
@@ -137,7 +137,7 @@ final class ShardLeader {
     }
   }
 
-  GatewayChannel openChannel(Connection connection, int linkIndex) {
+  GatewayChannel openChannel(OffloadableConnection connection, int linkIndex) {
     // The day comes first, because a new gateway accepts logons once it has the controls.
     dayPublisher.addConnection(connection);
     fence.addConnection(connection);
@@ -193,6 +193,6 @@ final class ShardLeader {
     reads.stop();
     reportScanner.stop();
     marketPublisher.stop();
-    state.getHistory().setLiveSink(null);
+    state.getHistory().setLiveTarget(null);
   }
 }

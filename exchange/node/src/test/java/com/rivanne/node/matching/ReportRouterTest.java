@@ -42,9 +42,7 @@ class ReportRouterTest {
             expectedFilters.keySet().stream()
                 .filter(index -> expectedFilters.get(index).isSelected(firm, kind))
                 .toList();
-        assertThat(router.findLinks(firm, kind == ReportKind.FILL))
-            .containsExactly(expected.toArray(Integer[]::new));
-        assertThat(expected.isEmpty() || router.maySelect(firm, kind)).isTrue();
+        assertThat(router.findLinks(firm, kind)).containsExactly(expected.toArray(Integer[]::new));
       }
     }
   }
