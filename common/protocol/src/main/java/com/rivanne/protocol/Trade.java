@@ -93,15 +93,6 @@ public final class Trade {
     return this;
   }
 
-  /** Makes {@code incoming} the aggressor, with what the trade leaves of it. */
-  public void setAggressor(OrderRequest incoming, long orderId, long remainingQuantity) {
-    aggressorSideCode = incoming.getSideCode();
-    parties[aggressorSideCode]
-        .setOrder(incoming.getFirm(), orderId, remainingQuantity)
-        .clientOrderId
-        .copyFrom(incoming.getClientOrderId());
-  }
-
   /**
    * Returns the aggressor's counterparty. Throws IllegalStateException if there is no aggressor.
    */

@@ -58,6 +58,7 @@ final class BatchApplier {
       return false;
     }
     admission.startRequests();
+    shard.engine.startRequests();
     boolean resumed = resumeOffset != NOT_SUSPENDED;
     if (!resumed && verdicts.hasRemaining()) {
       requests.startVerdicts(verdicts);

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Markets {
   private final OrderStore orders;
   private ShardConfig config = ShardConfig.EMPTY;
+  // Copies from config, which save each request a chain of loads.
+  private int firmCount;
+  private int uncontendedOrderCount;
   // Indexed by instrument ID; null for the instruments of other shards.
   private OrderBook[] booksById = {};
   private Market[] marketsById = {};
@@ -54,7 +57,7 @@ final class Markets {
   }
 
   /** Raises the firm count, and opens an empty market for each instrument that has none. */
-  void extendConfig(int firmCount, List<InstrumentConfig> instruments) {
+  void extendConfig(int minFirmCount, List<InstrumentConfig> instruments) {
     int maxId = instruments.stream().mapToInt(InstrumentConfig::id).max().orElse(-1);
     booksById = Arrays.copyOf(booksById, Math.max(booksById.length, maxId + 1));
     marketsById = Arrays.copyOf(marketsById, booksById.length);
@@ -67,8 +70,9 @@ final class Markets {
         allInstruments.add(instrument);
       }
     }
-    config =
-        new ShardConfig(Math.max(firmCount, config.firmCount()), allInstruments, config.limits());
+    firmCount = Math.max(minFirmCount, firmCount);
+    config = new ShardConfig(firmCount, allInstruments, config.limits());
+    uncontendedOrderCount = config.limits().getUncontendedOrderCount();
   }
 
   ShardConfig getConfig() {
@@ -80,7 +84,7 @@ final class Markets {
   }
 
   boolean hasFirm(int firm) {
-    return firm >= 1 && firm <= config.firmCount();
+    return firm >= 1 && firm <= firmCount;
   }
 
   boolean hasMarket(int instrumentId) {
@@ -155,11 +159,10 @@ final class Markets {
 
   /** Returns whether the limits allow one more resting order of {@code firm}. */
   boolean hasCapacity(int firm) {
-    ShardLimits limits = config.limits();
     int orderCount = orders.getOrderCount();
     // The shard's count bounds the firm's, which is more expensive to read.
-    return limits.admitsAnyFirm(orderCount)
-        || limits.admitsOrder(orderCount, orders.getOrderCount(firm), config.firmCount());
+    return orderCount < uncontendedOrderCount
+        || config.limits().admitsOrder(orderCount, orders.getOrderCount(firm), firmCount);
   }
 
   /** Returns the live order that a cancel or a replace names, or {@link OrderStore#NONE}. */

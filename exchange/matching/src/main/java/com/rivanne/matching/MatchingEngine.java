@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.history.EventRecorder;
 import com.rivanne.history.Lookup;
+import com.rivanne.history.RequestIndex;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.auction.Auctions;
 import com.rivanne.matching.book.OrderBook;
@@ -26,6 +27,7 @@ final class MatchingEngine {
   private final OrderStore orders;
   private final ShardHistory history;
   private final EventRecorder recorder;
+  private final RequestIndex requests;
   private final ShardEpochs epochs;
   private final OrderQueries queries;
   private final RiskChecker riskChecker;
@@ -39,6 +41,7 @@ final class MatchingEngine {
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private boolean scanLimitEnabled;
 
+  private int openDay;
   private long sessionId;
   // Whether a price band applies to the current request.
   private boolean banded;
@@ -48,6 +51,7 @@ final class MatchingEngine {
     this.orders = markets.getOrders();
     this.history = history;
     recorder = history.getRecorder();
+    requests = history.getRequests();
     this.epochs = epochs;
     this.queries = queries;
 
@@ -67,6 +71,11 @@ final class MatchingEngine {
     preview.setRules(rules);
     controls.setRules(rules);
     scanLimitEnabled = rules.hasVersion4Rules();
+  }
+
+  /** Call before the requests of an entry, during which the open day cannot change. */
+  void startRequests() {
+    openDay = history.getDays().getOpenDay();
   }
 
   ScanLimiter getScanLimiter() {
@@ -110,9 +119,12 @@ final class MatchingEngine {
       return cancelFirmOrders(request, results);
     }
     OrderBook book = markets.getBook(request.getInstrumentId());
-    long levelChangeCount = book.getLevelChangeCount();
+    // Only self-trade prevention scans a book.
+    boolean mayScan = request.getSelfTradePrevention() != SelfTradePrevention.NONE;
+    long levelChangeCount = mayScan ? book.getLevelChangeCount() : 0;
     boolean decided = decideOrderRequest(request, book, results);
-    if (preview.takeScanDepth() > ScanLimiter.MAX_SHORT_SCAN_DEPTH
+    if (mayScan
+        && preview.takeScanDepth() > ScanLimiter.MAX_SHORT_SCAN_DEPTH
         && decided
         && scanLimitEnabled
         && book.getLevelChangeCount() == levelChangeCount) {
@@ -134,7 +146,7 @@ final class MatchingEngine {
     }
     return markets.findOriginalOrder(request) == OrderStore.NONE
         ? Lookup.ABSENT
-        : history.getRequests().findClosedOriginal(request);
+        : requests.findClosedOriginal(request);
   }
 
   /** Uses up the unused ID of {@code request} for every later request, and executes nothing. */
@@ -165,8 +177,7 @@ final class MatchingEngine {
     }
     // Unlike a client order ID, an order ID names one order on every day.
     boolean isExpected = request.getExpectedOrderId() == orders.getOrderId(order);
-    Lookup closedOriginal =
-        isExpected ? Lookup.ABSENT : history.getRequests().findClosedOriginal(request);
+    Lookup closedOriginal = isExpected ? Lookup.ABSENT : requests.findClosedOriginal(request);
     if (closedOriginal == Lookup.PENDING) {
       return false;
     }
@@ -266,7 +277,6 @@ final class MatchingEngine {
   /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
   private void executeOrder(
       OrderRequest request, OrderBook book, long orderId, long quantity, long preventedQuantity) {
-    trades.startOrder(orderId, quantity);
     long remainingQuantity =
         book.matchOrder(request, preview.getLimitPrice(), quantity - preventedQuantity, trades);
     boolean resting =
@@ -314,7 +324,7 @@ final class MatchingEngine {
   }
 
   private boolean rejectMissingOrder(OrderRequest request, ResultListener results) {
-    Lookup lookup = history.getRequests().findOriginal(request);
+    Lookup lookup = requests.findOriginal(request);
     if (lookup == Lookup.FOUND) {
       rejectRequest(request, Reason.ORDER_NOT_LIVE, results);
       return true;
@@ -323,7 +333,7 @@ final class MatchingEngine {
   }
 
   private boolean rejectUnusedOriginal(OrderRequest request, ResultListener results) {
-    switch (history.getRequests().findEarlierOriginal(request)) {
+    switch (requests.findEarlierOriginal(request)) {
       case FOUND -> {
         recorder.appendEarlierOriginal(request);
         sendResult(results, Reason.ORDER_NOT_LIVE, OrderIds.NONE);
@@ -342,8 +352,8 @@ final class MatchingEngine {
   }
 
   private void sendResult(ResultListener results, Reason reason, long orderId) {
-    history.getRequests().cacheResult(reason, orderId);
-    results.onResult(reason, orderId, history.getDays().getOpenDay());
+    requests.cacheResult(reason, orderId);
+    results.onResult(reason, orderId, openDay);
   }
 
   private boolean violatesPostOnly(OrderRequest request, OrderBook book) {

@@ -20,9 +20,10 @@ final class ShardDigest implements ResultListener {
   }
 
   /** Returns a listener that adds each result, and then passes it to {@code results}. */
+  @SuppressWarnings("ReferenceEquality")
   ResultListener wrapListener(ResultListener results) {
     // Skips the write barrier, since the listener rarely changes.
-    if (!results.equals(target)) {
+    if (results != target) {
       target = results;
     }
     return this;
@@ -33,8 +34,11 @@ final class ShardDigest implements ResultListener {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public void onResult(Reason reason, long orderId, int tradingDay) {
     value = BitMixer.extendDigest(value + reason.getCode(), orderId);
-    target.onResult(reason, orderId, tradingDay);
+    if (target != ResultListener.DISCARD) {
+      target.onResult(reason, orderId, tradingDay);
+    }
   }
 }

@@ -35,9 +35,9 @@ public record ShardLimits(int maxOrders, int maxOrdersPerFirm, int maxStreams) {
     }
   }
 
-  /** Returns true only if {@link #admitsOrder} holds even for a firm that owns every order. */
-  boolean admitsAnyFirm(int orderCount) {
-    return orderCount < maxOrdersPerFirm && orderCount < maxOrders / 4;
+  /** Returns the count below which {@link #admitsOrder} holds even for a firm with every order. */
+  int getUncontendedOrderCount() {
+    return Math.min(maxOrdersPerFirm, maxOrders / 4);
   }
 
   /**

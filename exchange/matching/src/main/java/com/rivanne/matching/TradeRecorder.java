@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.history.EventRecorder;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.FillListener;
 import com.rivanne.matching.book.OrderStore;
@@ -10,34 +11,35 @@ import com.rivanne.settlement.ShardEpochs;
 /** Passes each trade to the history and to settlement. Owned by the shard's event loop. */
 final class TradeRecorder implements FillListener {
   private final OrderStore orders;
-  private final ShardHistory history;
+  private final EventRecorder recorder;
   private final ShardEpochs epochs;
   private final Trade trade = new Trade();
-  private long incomingOrderId;
-  private long incomingRemainingQuantity;
 
   TradeRecorder(OrderStore orders, ShardHistory history, ShardEpochs epochs) {
     this.orders = orders;
-    this.history = history;
+    recorder = history.getRecorder();
     this.epochs = epochs;
-  }
-
-  /** Call before an incoming order is matched. */
-  void startOrder(long orderId, long remainingQuantity) {
-    incomingOrderId = orderId;
-    incomingRemainingQuantity = remainingQuantity;
   }
 
   @Override
   public void onFill(
       OrderRequest incoming, int restingOrder, long fillSequence, long price, long quantity) {
-    incomingRemainingQuantity -= quantity;
-    trade
-        .setTerms(incoming.getInstrumentId(), fillSequence, price, quantity)
-        .setAggressor(incoming, incomingOrderId, incomingRemainingQuantity);
-    orders.loadParty(restingOrder, trade.getPassiveParty());
-    history.getRecorder().appendTrade(trade);
-    epochs.addTrade(trade);
+    // The recorder has the aggressor already.
+    Trade.Party passive =
+        trade
+            .setTerms(incoming.getInstrumentId(), fillSequence, price, quantity)
+            .setAggressorSide(incoming.getSide())
+            .getPassiveParty();
+    orders.loadParty(restingOrder, passive);
+    recorder.appendTrade(trade);
+    // Swaps the firms if the incoming order sells. Sides are unpredictable, so no branch does.
+    int swapBits = (incoming.getFirm() ^ passive.getFirm()) & -incoming.getSideCode();
+    epochs.addFill(
+        incoming.getInstrumentId(),
+        incoming.getFirm() ^ swapBits,
+        passive.getFirm() ^ swapBits,
+        price,
+        quantity);
   }
 
   void recordAuctionFill(
@@ -47,7 +49,7 @@ final class TradeRecorder implements FillListener {
         .setAggressorSide(null);
     orders.loadParty(buyOrder, trade.getBuyer());
     orders.loadParty(sellOrder, trade.getSeller());
-    history.getRecorder().appendAuctionTrade(trade);
+    recorder.appendAuctionTrade(trade);
     epochs.addTrade(trade);
   }
 }

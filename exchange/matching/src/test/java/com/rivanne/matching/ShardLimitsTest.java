@@ -32,7 +32,7 @@ class ShardLimitsTest {
       orderCount++;
       firmOrderCount++;
     }
-    assertThat(ShardLimits.DEFAULT.admitsAnyFirm(orderCount)).isFalse();
+    assertThat(orderCount).isGreaterThanOrEqualTo(ShardLimits.DEFAULT.getUncontendedOrderCount());
     return firmOrderCount;
   }
 }

@@ -64,12 +64,40 @@ public final class RequestRowReader {
     remainingCount -= count;
     byte[] bytes = entry.getArray();
     preloadAliases(bytes, aliases, count);
-    long position = nextRowPosition;
     for (int index = 0; index < count; index++) {
-      readRow(entry, bytes, position, aliases, records[index]);
-      position += headWidth + stepsWidth;
+      RequestRecord record = records[index];
+      long head = getBits(bytes, nextRowPosition);
+      long steps = getBits(bytes, nextRowPosition + headWidth);
+      nextRowPosition += headWidth + stepsWidth;
+      int flags = (int) head & flagsMask;
+      int alias = (int) (head >>> flagsWidth) & aliasMask;
+      OrderRequest request = record.setAlias(alias).getRequest().setAttributes(flags);
+      if (flags >= RowFormat.SEQUENCE_GAP && !readRareFields(entry, flags, aliases, record)) {
+        continue;
+      }
+      int instrumentBits = (int) (head >>> instrumentOffset) & instrumentMask;
+      request.setInstrumentId(instrumentBits << instrumentShift | commonInstrumentBits);
+      int firmStep = (int) (steps << -firmWidth >> -firmWidth);
+      aliases.copyNextRequest(
+          alias, firmStep, (flags & RowFormat.REQUIRES_PREDECESSOR) != 0, record);
+      request.getOriginalClientOrderId().clear();
+      if ((flags & (RowFormat.WIDE_IDS | RowFormat.TEXT_IDS)) != 0) {
+        readSuffixIds(entry, flags, aliases, record);
+      } else {
+        long id = aliases.getBaseId(alias) + (steps << -stepsWidth >> -idWidth);
+        aliases.setBaseId(alias, id);
+        request.getClientOrderId().setNumber(id);
+        if (OrderRequest.countOriginalIds(flags) != 0) {
+          long step = getBits(bytes, tailPosition) << -originalIdWidth >> -originalIdWidth;
+          tailPosition += originalIdWidth;
+          request.getOriginalClientOrderId().setNumber(id + step);
+        }
+      }
+      int termsFlag = -OrderRequest.countTerms(flags);
+      long terms = getBits(bytes, tailPosition) & termsMask & termsFlag;
+      tailPosition += termsWidth & termsFlag;
+      request.setPrice((terms & priceMask) * priceUnit).setQuantity(terms >>> priceWidth);
     }
-    nextRowPosition = position;
     checkPositions(entry);
     return count;
   }
@@ -83,43 +111,6 @@ public final class RequestRowReader {
       sum += aliases.preloadAlias((int) getBits(bytes, position) & aliasMask);
     }
     loadSink = sum;
-  }
-
-  private void readRow(
-      ByteReader entry, byte[] bytes, long position, StreamAliases aliases, RequestRecord record) {
-    long head = getBits(bytes, position);
-    int flags = (int) head & flagsMask;
-    int alias = (int) (head >>> flagsWidth) & aliasMask;
-    OrderRequest request = record.setAlias(alias).getRequest().setAttributes(flags);
-    if (flags >= RowFormat.SEQUENCE_GAP && !readRareFields(entry, flags, aliases, record)) {
-      return;
-    }
-    long steps = getBits(bytes, position + headWidth);
-    aliases.copyNextRequest(
-        alias,
-        (int) (steps << -firmWidth >> -firmWidth),
-        (flags & RowFormat.REQUIRES_PREDECESSOR) != 0,
-        record);
-    request.setInstrumentId(
-        ((int) (head >>> instrumentOffset) & instrumentMask) << instrumentShift
-            | commonInstrumentBits);
-    request.getOriginalClientOrderId().clear();
-    if ((flags & (RowFormat.WIDE_IDS | RowFormat.TEXT_IDS)) != 0) {
-      readSuffixIds(entry, flags, aliases, record);
-    } else {
-      long id = aliases.getBaseId(alias) + (steps << -stepsWidth >> -idWidth);
-      aliases.setBaseId(alias, id);
-      request.getClientOrderId().setNumber(id);
-      if (OrderRequest.countOriginalIds(flags) != 0) {
-        long step = getBits(bytes, tailPosition) << -originalIdWidth >> -originalIdWidth;
-        tailPosition += originalIdWidth;
-        request.getOriginalClientOrderId().setNumber(id + step);
-      }
-    }
-    int termsFlag = -OrderRequest.countTerms(flags);
-    long terms = getBits(bytes, tailPosition) & termsMask & termsFlag;
-    tailPosition += termsWidth & termsFlag;
-    request.setPrice((terms & priceMask) * priceUnit).setQuantity(terms >>> priceWidth);
   }
 
   /** Reads the suffix up to its IDs. Returns false for a literal, which is then complete. */
