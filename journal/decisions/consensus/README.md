@@ -10,4 +10,5 @@
 - [Shape of the Raft core](raft-core.md)
 - [Hosting Raft groups: log in memory, snapshots by file suffix](replica-hosting.md)
 - [A restart resumes its boot](resumed-boots.md)
+- [Leadership leaves a slow node](slow-nodes.md)
 - [Recovery while a replica is down](unattended-recovery.md)

@@ -73,6 +73,13 @@ public interface Replica {
   }
 
   /**
+   * Returns whether this node is much slower than its peers, so that readers should prefer them.
+   */
+  default boolean isNodeSlow() {
+    return false;
+  }
+
+  /**
    * Returns whether this leader has no majority without a voter that would need seconds to apply
    * what is committed. It should then delay large proposals. No callback reports a change.
    */

@@ -54,5 +54,11 @@ enum Fault {
   /** A node loses its disk, and is formatted again with the configuration of the new cluster. */
   SECOND_FORMAT,
   /** A second process starts on a copy of a node's disk, and each peer reaches one of the two. */
-  DUPLICATE_PROCESS
+  DUPLICATE_PROCESS,
+  /** Each sync of the write-ahead log takes 50 to 500 ms. */
+  SLOW_DISK,
+  /** The process runs for 10 ms of each 100. */
+  THROTTLED_CPU,
+  /** A node loses 5% of its packets, in both directions. */
+  PACKET_LOSS
 }

@@ -103,6 +103,7 @@ final class FaultInjector {
       case POWER_LOSS_DURING_WRITE,
           FAILED_SYNC,
           STALLED_DISK,
+          SLOW_DISK,
           FULL_DISK,
           EXCEEDED_QUOTA,
           ENTRIES_PARTITION ->
@@ -147,6 +148,9 @@ final class FaultInjector {
       case SECOND_FORMAT -> failNode(node, node::formatDiskAgain);
       case DUPLICATE_PROCESS -> startDuplicate(node);
       case STALLED_DISK -> stallWorkers(host);
+      case SLOW_DISK -> delaySyncs(host);
+      case THROTTLED_CPU -> host.throttleCpu();
+      case PACKET_LOSS -> losePackets(node);
       case PAUSE -> pauseHost(host);
       case MATCHING_PAUSE -> pauseNodes(cluster.getNodes(Role.MATCHING));
       case PAUSED_CLIENT -> pauseHost(choices.pickOne(cluster.getClientHosts()));
@@ -174,11 +178,23 @@ final class FaultInjector {
       case SHARD_OUTAGE -> startShardOutage();
       case LEDGER_OUTAGE -> separateNodes(Role.LEDGER);
       case CONNECTION_RESET -> resetConnections(node);
-      case SLOW_NETWORK -> {
-        network.setDelay(MIN_DELAY, choices.drawDuration(1, 300));
-        yield () -> network.setDelay(MIN_DELAY, USUAL_MAX_DELAY);
-      }
+      case SLOW_NETWORK -> delayPackets();
     };
+  }
+
+  private Runnable delaySyncs(SimulatedHost host) {
+    host.setSyncDelay(choices.drawDuration(50, 500));
+    return () -> host.setSyncDelay(Duration.ZERO);
+  }
+
+  private Runnable losePackets(SimulatedNode node) {
+    network.setLossy(node.getId(), true);
+    return () -> network.setLossy(node.getId(), false);
+  }
+
+  private Runnable delayPackets() {
+    network.setDelay(MIN_DELAY, choices.drawDuration(1, 300));
+    return () -> network.setDelay(MIN_DELAY, USUAL_MAX_DELAY);
   }
 
   private static Runnable failNode(SimulatedNode node, Runnable failure) {

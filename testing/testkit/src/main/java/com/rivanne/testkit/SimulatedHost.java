@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ public final class SimulatedHost implements Host {
   private static final long WALL_TIME_ORIGIN_US = 1_800_000_000_000_000L;
   private static final long MAX_WALL_CLOCK_SKEW_NS = 4_999_999_937L;
   private static final long MAX_CLOCK_OFFSET_NS = Duration.ofDays(100).toNanos();
+  private static final Duration THROTTLED_PERIOD = Duration.ofMillis(100);
+  private static final Duration THROTTLED_PAUSE = Duration.ofMillis(90);
 
   private final Simulator simulator;
   private final int hostId;
@@ -43,6 +46,7 @@ public final class SimulatedHost implements Host {
   private @Nullable MemoryDisk disk;
   private long clockOffsetNs;
   private long wallClockErrorNs;
+  private long syncDelayNs;
   private boolean alive = true;
   private boolean powered = true;
   private boolean paused;
@@ -87,7 +91,7 @@ public final class SimulatedHost implements Host {
 
   @Override
   public Executor createWorker(String name, WorkerKind kind) {
-    return new SimulatedWorker(simulator, this, kind);
+    return new SimulatedWorker(simulator, this, kind, () -> name.equals("wal") ? syncDelayNs : 0);
   }
 
   @Override
@@ -165,6 +169,26 @@ public final class SimulatedHost implements Host {
   /** Stops the workers of {@code kinds}, or of every kind if none is given, like a hung disk. */
   public void stallWorkers(WorkerKind... kinds) {
     stalledWorkerKinds.addAll(List.of(kinds.length == 0 ? WorkerKind.values() : kinds));
+  }
+
+  /** Adds {@code delay} to each write of the write-ahead log. */
+  public void setSyncDelay(Duration delay) {
+    syncDelayNs = delay.toNanos();
+  }
+
+  /** Pauses the process for 90 ms of each 100, until the returned task runs. */
+  public Runnable throttleCpu() {
+    var isThrottled = new AtomicBoolean(true);
+    startThrottledPeriod(isThrottled);
+    return () -> isThrottled.set(false);
+  }
+
+  private void startThrottledPeriod(AtomicBoolean isThrottled) {
+    if (isThrottled.get()) {
+      pauseProcess();
+      simulator.schedule(THROTTLED_PAUSE.toNanos(), this::resumeProcess);
+      simulator.schedule(THROTTLED_PERIOD.toNanos(), () -> startThrottledPeriod(isThrottled));
+    }
   }
 
   public void resumeWorkers() {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
   static final int NO_SERVICE = -1;
   private static final int FIRST_CLIENT_PORT = 10_000;
+  private static final int LOSS_PERCENT = 5;
+  private static final long RETRANSMISSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Simulator simulator;
   private final RandomGenerator random;
@@ -27,6 +29,7 @@ public final class SimulatedNetwork {
   private final Map<Route, Route> redirectedRoutes = new HashMap<>();
   private final Set<Channel> blockedChannels = new HashSet<>();
   private final Set<Integer> isolatedHostIds = new HashSet<>();
+  private final Set<Integer> lossyHostIds = new HashSet<>();
   private final List<Runnable> stalledDeliveries = new ArrayList<>();
   private long minDelayNs = TimeUnit.MICROSECONDS.toNanos(20);
   private long maxDelayNs = TimeUnit.MICROSECONDS.toNanos(300);
@@ -46,6 +49,15 @@ public final class SimulatedNetwork {
   /** Sets the unread bytes beyond which a sender sees queued bytes; 256 KiB by default. */
   public void setSocketBufferBytes(int byteCount) {
     socketBufferBytes = byteCount;
+  }
+
+  /** While {@code isLossy}, 5% of the frames to and from the host await a retransmission. */
+  public void setLossy(int hostId, boolean isLossy) {
+    if (isLossy) {
+      lossyHostIds.add(hostId);
+    } else {
+      lossyHostIds.remove(hostId);
+    }
   }
 
   /** Stalls traffic in one direction. */
@@ -126,6 +138,11 @@ public final class SimulatedNetwork {
 
   int getSocketBufferBytes() {
     return socketBufferBytes;
+  }
+
+  long drawRetransmissionDelayNs(Route route) {
+    boolean isLossy = lossyHostIds.contains(route.from()) || lossyHostIds.contains(route.to());
+    return isLossy && random.nextInt(100) < LOSS_PERCENT ? RETRANSMISSION_TIMEOUT_NS : 0;
   }
 
   long drawDelayNs() {

@@ -34,7 +34,7 @@ final class SimulatedPipe {
   /** Sends {@code frame}, header included. It never overtakes an earlier frame. */
   void sendFrame(byte[] frame, long delayNs) {
     unreadBytes += frame.length;
-    sendPacket(frame, delayNs);
+    sendPacket(frame, delayNs + simulator.getNetwork().drawRetransmissionDelayNs(getRoute()));
   }
 
   void sendEnd() {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,11 +20,14 @@ final class SimulatedWorker implements Executor {
   private final Simulator simulator;
   private final SimulatedHost host;
   private final WorkerKind kind;
+  private final LongSupplier addedDelayNs;
   private final RandomGenerator random;
   // The head is the task in progress.
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
-  SimulatedWorker(Simulator simulator, SimulatedHost host, WorkerKind kind) {
+  SimulatedWorker(
+      Simulator simulator, SimulatedHost host, WorkerKind kind, LongSupplier addedDelayNs) {
+    this.addedDelayNs = addedDelayNs;
     this.simulator = simulator;
     this.host = host;
     this.kind = kind;
@@ -46,7 +50,8 @@ final class SimulatedWorker implements Executor {
           case BACKGROUND -> 2000;
         };
     simulator.schedule(
-        random.nextLong(MIN_TASK_DURATION_NS, TimeUnit.MICROSECONDS.toNanos(maxDurationUs)),
+        random.nextLong(MIN_TASK_DURATION_NS, TimeUnit.MICROSECONDS.toNanos(maxDurationUs))
+            + addedDelayNs.getAsLong(),
         this::finishTask);
   }
 

@@ -3,6 +3,7 @@ package com.rivanne.replication.disk;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.HardState;
 import com.rivanne.raft.StoredState;
+import com.rivanne.replication.delay.DelayWindow;
 import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.replicationapi.DurationHistogram;
 import com.rivanne.storage.Directory;
@@ -33,6 +34,7 @@ public final class LoopDisk {
   private final long stallTimeoutNs;
   private final Queue<Submission> unsyncedSubmissions = new ArrayDeque<>();
   private final DurationHistogram syncDurations = new DurationHistogram();
+  private final DelayWindow syncDelays = new DelayWindow();
   // Those of unsyncedSubmissions, and then those of the next submission.
   private final Queue<Runnable> completions = new ArrayDeque<>();
   private int submittedCompletionCount;
@@ -147,9 +149,15 @@ public final class LoopDisk {
     return syncDurations;
   }
 
+  public long computeSyncDelayNs() {
+    return syncDelays.computeMeanNs(loop.getTimeNs());
+  }
+
   private void completeSubmission() {
     Submission submission = unsyncedSubmissions.remove();
-    syncDurations.recordDuration(loop.getTimeNs() - submission.timeNs(), 1);
+    long nowNs = loop.getTimeNs();
+    syncDurations.recordDuration(nowNs - submission.timeNs(), 1);
+    syncDelays.recordDelay(nowNs, nowNs - submission.timeNs());
     for (int remainingCount = submission.completionCount(); remainingCount > 0; remainingCount--) {
       submittedCompletionCount--;
       completions.remove().run();

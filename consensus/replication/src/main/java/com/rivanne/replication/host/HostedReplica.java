@@ -245,16 +245,18 @@ final class HostedReplica implements ApplyScheduler.Applier {
           .forEach(leadership::requestLeader);
     }
     boolean loopCaughtUp = loopBacklogBytes <= MAX_CAUGHT_UP_BACKLOG_BYTES;
+    boolean slow = binding.getContext().leadershipFlags().getSlowNodeDetector().isSlow();
     leadership.checkLeadership(
         new LeadershipPolicy.LocalCondition(
             healthy,
             loopCaughtUp,
+            slow,
             isNewLeader(),
             driver == null ? 0 : driver.getMachine().getConnectivity(),
             binding.getContext().leadershipFlags().areLeadersBalanced()));
     leaderLog.logChange(binding.getContext().getCluster(), groupId, raft);
     leading = raft.isLeader();
-    ready = healthy && diskHealthy && loopCaughtUp && raft.isCurrent();
+    ready = healthy && diskHealthy && loopCaughtUp && !slow && raft.isCurrent();
     if (moveTarget != null && getTimeNs() - moveDeadlineNs > 0) {
       setMoveTarget(null);
     }

@@ -13,10 +13,11 @@ public final class NodeReplicas {
   private final Map<Integer, HostedReplica> replicaByGroupId = new ConcurrentSkipListMap<>();
   private final Map<Integer, ReplicaHost> hostByLoopIndex = new ConcurrentSkipListMap<>();
   private final ReplicaProvisioner provisioner;
-  private final LeadershipFlags leadershipFlags = new LeadershipFlags();
+  private final LeadershipFlags leadershipFlags;
 
-  NodeReplicas(ReplicaProvisioner provisioner) {
+  NodeReplicas(ReplicaProvisioner provisioner, int loopCount) {
     this.provisioner = provisioner;
+    leadershipFlags = new LeadershipFlags(loopCount);
   }
 
   /** Returns the groups with data on this node, including those being created or deleted. */

@@ -50,7 +50,7 @@ public final class RecoveredNode {
     provisioner =
         new ReplicaProvisioner(
             root, host.createWorker("provisioner", WorkerKind.BACKGROUND), placements);
-    replicas = new NodeReplicas(provisioner);
+    replicas = new NodeReplicas(provisioner, node.eventLoopCount());
     for (StoredReplica stored : directory.recoverReplicas(cluster.getConfig(), nodeId)) {
       if (provisioner.claimRecoveredReplica(stored, nodeId)) {
         replicaByGroupId.put(stored.groupId(), stored);

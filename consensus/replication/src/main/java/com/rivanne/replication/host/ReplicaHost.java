@@ -44,6 +44,7 @@ public final class ReplicaHost {
   private final List<HostedReplica> replicas = new ArrayList<>();
   private final Int2ObjectHashMap<HostedReplica> replicaByGroupId = new Int2ObjectHashMap<>();
   private final ApplyScheduler applyScheduler;
+  private final DelayMonitor delayMonitor;
   private final DeferredTask flushTask;
   private final SnapshotScheduler snapshots;
   private List<HostedReplica> markedReplicas = new ArrayList<>();
@@ -80,6 +81,7 @@ public final class ReplicaHost {
     nodeReplicas = node.getReplicas();
     provisioner = node.getProvisioner();
     applyScheduler = new ApplyScheduler(loop);
+    delayMonitor = new DelayMonitor(context);
     flushTask = new DeferredTask(loop, this::flushReplicas);
     for (StoredReplica stored : node.takeReplicas(loopIndex)) {
       startReplica(stored);
@@ -222,6 +224,7 @@ public final class ReplicaHost {
       }
     }
     if (++tickCount % TICKS_PER_HEALTH_CHECK == 0) {
+      delayMonitor.checkDelays();
       HeapBudget budget = nodeReplicas.computeHeapBudget(context.host());
       context.disk().setMemoryLow(budget.isExceeded());
       context.disk().setStateNearHeapLimit(budget.isStateNearLimit());

@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
  * <ol>
  *   <li>A leader that commits nothing, although a majority could without it, resigns.
  *   <li>An unhealthy leader transfers to the best successor, or else to any electable follower.
- *   <li>A leader transfers to a successor with higher connectivity.
+ *   <li>A leader transfers to a successor with higher connectivity. At equal connectivity, a slow
+ *       node ranks below one that is not.
  *   <li>A new leader on a loop with a backlog transfers to the best successor.
  *   <li>A leader transfers to the successor that the load balancer or the placement names.
  * </ol>
@@ -41,6 +42,7 @@ public final class LeadershipPolicy {
    *
    * @param healthy whether it could serve at once if it led
    * @param loopCaughtUp whether its event loop has capacity for a further leader
+   * @param slow see {@code SlowNodeDetector}
    * @param newLeader whether it has won an election, but cannot serve yet
    * @param connectivity see {@code StateMachine.getConnectivity}
    * @param balanced whether a load balancer overrides the preferred leader
@@ -48,6 +50,7 @@ public final class LeadershipPolicy {
   public record LocalCondition(
       boolean healthy,
       boolean loopCaughtUp,
+      boolean slow,
       boolean newLeader,
       int connectivity,
       boolean balanced) {}
@@ -59,6 +62,7 @@ public final class LeadershipPolicy {
   private final SustainedCondition betterConnectedSuccessor;
   private final SustainedCondition preferredSuccessor;
   private int preferredLeaderId = RaftReplica.NO_LEADER;
+  // Twice the state machine's value, plus one unless this node is slow.
   private int connectivity;
   private int coldCheckCount;
   private long previousCommitIndex;
@@ -83,10 +87,10 @@ public final class LeadershipPolicy {
 
   /** Call once in each {@link #CHECK_INTERVAL_MS}. */
   public void checkLeadership(LocalCondition local) {
-    connectivity = local.connectivity();
+    connectivity = 2 * local.connectivity() + (local.slow() ? 0 : 1);
     raft.setConnectivity(connectivity);
     coldCheckCount = Math.max(0, coldCheckCount - 1);
-    raft.setCampaigningLast(coldCheckCount > 0);
+    raft.setCampaigningLast(coldCheckCount > 0 || local.slow());
     applyRules(local);
 
     resigned &= raft.getCommitIndex() == previousCommitIndex;
@@ -120,9 +124,8 @@ public final class LeadershipPolicy {
     List<FollowerStatus> successors = candidates.stream().filter(this::isSuccessor).toList();
     Optional<FollowerStatus> best = findBest(successors);
     boolean mustResign = checkCommitStall(candidates);
-    boolean betterConnected =
-        betterConnectedSuccessor.recordCheck(
-            best.isPresent() && best.get().connectivity() > connectivity);
+    boolean hasBetterSuccessor = best.isPresent() && best.get().connectivity() > connectivity;
+    boolean betterConnected = betterConnectedSuccessor.recordCheck(hasBetterSuccessor);
     boolean preferredReady =
         preferredSuccessor.recordCheck(
             !local.balanced()
@@ -137,6 +140,8 @@ public final class LeadershipPolicy {
     } else if (!local.healthy()) {
       best.or(() -> candidates.stream().max(Comparator.comparingLong(FollowerStatus::matchIndex)))
           .ifPresent(this::transferLeadership);
+    } else if (local.slow() && hasBetterSuccessor) {
+      transferLeadership(best.orElseThrow());
     } else if (betterConnected) {
       FollowerStatus successor = best.orElseThrow();
       NodeEvent.LEADERSHIP_GIVEN_UP.logEvent("group", groupName, "cause", "lower_connectivity");

@@ -207,6 +207,11 @@ public final class ReplicaHandle implements Replica {
   }
 
   @Override
+  public boolean isNodeSlow() {
+    return binding.getContext().leadershipFlags().getSlowNodeDetector().isSlow();
+  }
+
+  @Override
   public boolean isMemoryLow() {
     return voterDisks.hasCondition(DiskCondition.MEMORY_LOW);
   }

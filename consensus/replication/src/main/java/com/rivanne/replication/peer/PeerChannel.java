@@ -8,6 +8,8 @@ import com.rivanne.raft.MessageCodec;
 import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class PeerChannel implements ConnectionHandler {
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final int MAX_SILENT_INTERVALS = 4;
+  private static final long UNKNOWN_DELAY = -1;
+  private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final FrameType[] FRAME_TYPES = FrameType.values();
 
@@ -30,7 +34,10 @@ public final class PeerChannel implements ConnectionHandler {
     /** A group ID and a Raft message. */
     MESSAGE,
     /** A group ID and a {@link ReplicaReport}. */
-    REPORT
+    REPORT,
+    /** The delay of the sender's node, in nanoseconds. The receiver answers with an echo. */
+    PROBE,
+    ECHO
   }
 
   /** Receives the events of all channels. */
@@ -43,6 +50,7 @@ public final class PeerChannel implements ConnectionHandler {
     void onConnectionChange(int peerId, int peerLoopIndex, boolean connected);
   }
 
+  private final EventLoop loop;
   private final int peerId;
   private final int peerLoopIndex;
   private final Listener listener;
@@ -52,8 +60,11 @@ public final class PeerChannel implements ConnectionHandler {
   private @Nullable DiskCondition peerDisk;
   private boolean localNearHeapLimit;
   private boolean peerNearHeapLimit;
+  private RoundTripProbe probe = new RoundTripProbe();
+  private long peerDelayNs = UNKNOWN_DELAY;
 
-  PeerChannel(int peerId, int peerLoopIndex, Listener listener) {
+  PeerChannel(EventLoop loop, int peerId, int peerLoopIndex, Listener listener) {
+    this.loop = loop;
     this.peerId = peerId;
     this.peerLoopIndex = peerLoopIndex;
     this.listener = listener;
@@ -113,6 +124,27 @@ public final class PeerChannel implements ConnectionHandler {
     }
   }
 
+  void sendProbe(long nodeDelayNs) {
+    Connection current = connection;
+    if (current != null && probe.tryStartProbe(loop.getTimeNs())) {
+      beginFrame(current, FrameType.PROBE).writeVarLong(nodeDelayNs);
+      current.endFrame();
+    }
+  }
+
+  /** Returns whether the peer has announced its delay and answers probes. */
+  boolean hasDelays() {
+    return peerDelayNs != UNKNOWN_DELAY && !probe.isOverdue(loop.getTimeNs(), PROBE_TIMEOUT_NS);
+  }
+
+  long getPeerDelayNs() {
+    return peerDelayNs;
+  }
+
+  long computeNetworkDelayNs() {
+    return probe.computeDelayNs(loop.getTimeNs());
+  }
+
   /** Sends a keepalive, or closes a connection whose peer has been silent for several calls. */
   void checkLiveness() {
     Connection current = connection;
@@ -132,6 +164,7 @@ public final class PeerChannel implements ConnectionHandler {
       connection.close();
     }
     connection = opened;
+    probe = new RoundTripProbe();
     silentIntervalCount = 0;
     sendKeepalive();
     listener.onConnectionChange(peerId, peerLoopIndex, true);
@@ -148,6 +181,12 @@ public final class PeerChannel implements ConnectionHandler {
       case MESSAGE ->
           listener.onMessage(peerId, frame.readVarInt(), MessageCodec.readMessage(frame));
       case REPORT -> listener.onReport(peerId, frame.readVarInt(), ReplicaReport.readFrom(frame));
+      case PROBE -> {
+        peerDelayNs = frame.readVarLong();
+        beginFrame(source, FrameType.ECHO);
+        source.endFrame();
+      }
+      case ECHO -> probe.onEcho(loop.getTimeNs());
     }
   }
 
@@ -156,6 +195,7 @@ public final class PeerChannel implements ConnectionHandler {
     if (closed.equals(connection)) {
       connection = null;
       peerDisk = null;
+      peerDelayNs = UNKNOWN_DELAY;
       peerNearHeapLimit = false;
       listener.onConnectionChange(peerId, peerLoopIndex, false);
     }

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +131,32 @@ public final class PeerNetwork {
     channels.values().forEach(channel -> channel.announceDiskCondition(condition, nearHeapLimit));
   }
 
+  /** Announces {@code nodeDelayNs} to every peer, and times the round trips. */
+  public void sendProbes(long nodeDelayNs) {
+    for (Route route : routeByPeerId.values()) {
+      route.control().sendProbe(nodeDelayNs);
+      route.entries().sendProbe(nodeDelayNs);
+    }
+  }
+
+  /** Returns the lowest delay of a route. A fault of this node raises them all. */
+  public long computeNetworkDelayNs() {
+    return streamMeasuredRoutes()
+        .mapToLong(
+            route ->
+                route.control().computeNetworkDelayNs() + route.entries().computeNetworkDelayNs())
+        .min()
+        .orElse(0);
+  }
+
+  public long[] listPeerDelaysNs() {
+    return streamMeasuredRoutes().mapToLong(route -> route.control().getPeerDelayNs()).toArray();
+  }
+
+  private Stream<Route> streamMeasuredRoutes() {
+    return routeByPeerId.values().stream().filter(route -> route.control().hasDelays());
+  }
+
   /** Any of the node's replicas may move to this loop, and must not wait for a connection then. */
   private void openConfiguredRoutes() {
     Topology config = cluster.getConfig();
@@ -175,7 +202,7 @@ public final class PeerNetwork {
   private PeerChannel openChannel(Endpoint.Service endpoint) {
     PeerChannel channel = channels.get(endpoint);
     if (channel == null) {
-      channel = new PeerChannel(endpoint.nodeId(), endpoint.loopIndex(), listener);
+      channel = new PeerChannel(loop, endpoint.nodeId(), endpoint.loopIndex(), listener);
       channels.put(endpoint, channel);
       if (nodeId < endpoint.nodeId()) {
         links.put(endpoint, new ReconnectingLink(loop, endpoint, new Outbound(channel, loopIndex)));

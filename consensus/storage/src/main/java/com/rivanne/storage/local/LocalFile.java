@@ -67,6 +67,9 @@ final class LocalFile implements StorageFile {
 
   @Override
   public void write(long position, byte[] source, int offset, int length) {
+    if (isWriteThrough) {
+      InjectedSyncDelay.delaySync();
+    }
     try {
       int writtenBytes = 0;
       while (writtenBytes < length) {

@@ -67,6 +67,10 @@ final class LedgerStateMachine implements StateMachine {
     return credentials;
   }
 
+  boolean isNodeSlow() {
+    return replica.isNodeSlow();
+  }
+
   long getSettledEpoch() {
     return ledger.getSettledEpoch();
   }

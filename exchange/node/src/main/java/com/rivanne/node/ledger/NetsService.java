@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class NetsService implements Acceptor {
   private static final long MAX_QUEUED_BYTES = 32L << 20;
   private static final int MAX_PENDING_CONFIRMATIONS = 1024;
+  // Much less than an epoch. A reader that gets an empty page turns to another replica.
+  private static final int SLOW_NODE_MAX_WAIT_MS = 10;
 
   private final EventLoop loop;
   private final Set<Session> sessions = new LinkedHashSet<>();
@@ -137,7 +139,12 @@ final class NetsService implements Acceptor {
       clearRequest();
       waitingRequest = request;
       if (request.from().epoch() > getSettledEpoch()) {
-        long maxWaitNs = TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs());
+        boolean isSlow = stateMachine != null && stateMachine.isNodeSlow();
+        long maxWaitNs =
+            TimeUnit.MILLISECONDS.toNanos(
+                isSlow
+                    ? Math.min(request.maxWaitMs(), SLOW_NODE_MAX_WAIT_MS)
+                    : request.maxWaitMs());
         waitTimer = loop.schedule(maxWaitNs, this::onWaitTimeout);
       }
       answerIfReady();

@@ -11,9 +11,12 @@ import com.rivanne.orchestration.temporary.TemporaryCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -28,6 +31,8 @@ final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_POLL_COUNT = 50;
   private static final int MAX_STAGGER_MS = 2000;
+  private static final int MIN_SYNC_DELAY_MS = 50;
+  private static final int MAX_SYNC_DELAY_MS = 500;
   private static final Duration FRESH_BACKUP_AGE = Duration.ofSeconds(1);
 
   private final TemporaryCluster cluster;
@@ -35,6 +40,8 @@ final class FaultInjector {
   private final List<NodeConfig> damageableNodes = new ArrayList<>();
   private final Set<NodeConfig> killedNodes = new LinkedHashSet<>();
   private final Set<NodeConfig> pausedNodes = new LinkedHashSet<>();
+  private final Set<NodeConfig> slowDiskNodes = new LinkedHashSet<>();
+  private final Map<NodeConfig, Process> throttlesByNode = new LinkedHashMap<>();
 
   FaultInjector(TemporaryCluster cluster, Random random) {
     this.cluster = cluster;
@@ -66,6 +73,20 @@ final class FaultInjector {
       }
       case MOVE_REPLICAS -> moveReplicas(random);
       case PAUSE -> pauseNode(node);
+      case SLOW_DISK -> {
+        int delayMs = random.nextInt(MIN_SYNC_DELAY_MS, MAX_SYNC_DELAY_MS + 1);
+        cluster.setSyncDelay(node, delayMs);
+        slowDiskNodes.add(node);
+        yield Optional.of(node.name() + ", " + delayMs + " ms");
+      }
+      case THROTTLED_CPU -> {
+        throttlesByNode.put(node, cluster.throttleCpu(node));
+        yield Optional.of(node.name());
+      }
+      case PACKET_LOSS -> {
+        cluster.getNetwork().losePackets(node);
+        yield confirmWithheld(List.of(node), cluster.getConfig().nodes(), node.name());
+      }
       case WIPED_DISK, ROLLED_BACK_DISK, BIT_FLIP -> damageDisk(kind, node, random);
       case ISOLATION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LEDGER_PARTITION, SPLIT ->
           applyPartition(Partition.drawPartition(kind, node, cluster.getConfig(), random));
@@ -81,6 +102,15 @@ final class FaultInjector {
     for (NodeConfig node : List.copyOf(pausedNodes)) {
       resumeNode(node);
     }
+    for (Process throttle : throttlesByNode.values()) {
+      throttle.destroy();
+      throttle.waitFor();
+    }
+    throttlesByNode.clear();
+    for (NodeConfig node : slowDiskNodes) {
+      cluster.setSyncDelay(node, 0);
+    }
+    slowDiskNodes.clear();
     cluster.getNetwork().healPartitions();
     startNodes(List.copyOf(killedNodes));
   }
@@ -106,6 +136,9 @@ final class FaultInjector {
     List<NodeConfig> candidates =
         shuffleNodes(kind.damagesDisk() ? damageableNodes : cluster.getConfig().nodes(), random);
     candidates.removeIf(node -> killedNodes.contains(node) || pausedNodes.contains(node));
+    // A throttle would resume a node that a later fault pauses.
+    candidates.removeAll(throttlesByNode.keySet());
+    candidates.removeIf(node -> kind == FaultKind.SLOW_DISK && node.role() == Role.GATEWAY);
     return candidates.stream()
         .filter(preferredNodes::contains)
         .findFirst()
@@ -159,9 +192,15 @@ final class FaultInjector {
       network.blockTraffic(
           /* senders= */ partition.receivers(), /* receivers= */ partition.senders());
     }
+    return confirmWithheld(partition.senders(), partition.receivers(), partition.describeSides());
+  }
+
+  private Optional<String> confirmWithheld(
+      Collection<NodeConfig> senders, Collection<NodeConfig> receivers, String description)
+      throws InterruptedException {
     for (int pollCount = 0; pollCount < MAX_POLL_COUNT; pollCount++) {
-      if (network.isWithholdingTraffic(partition.senders(), partition.receivers())) {
-        return Optional.of(partition.describeSides());
+      if (cluster.getNetwork().isWithholdingTraffic(senders, receivers)) {
+        return Optional.of(description);
       }
       Thread.sleep(POLL_INTERVAL);
     }

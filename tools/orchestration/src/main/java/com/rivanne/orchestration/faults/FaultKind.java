@@ -17,7 +17,10 @@ public enum FaultKind {
   ROLLED_BACK_DISK,
   BIT_FLIP,
   TERMINATE,
-  MOVE_REPLICAS;
+  MOVE_REPLICAS,
+  SLOW_DISK,
+  THROTTLED_CPU,
+  PACKET_LOSS;
 
   boolean damagesDisk() {
     return this == WIPED_DISK || this == ROLLED_BACK_DISK || this == BIT_FLIP;

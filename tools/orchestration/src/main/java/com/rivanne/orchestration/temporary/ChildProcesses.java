@@ -66,6 +66,19 @@ final class ChildProcesses implements NodeLauncher {
     }
   }
 
+  /**
+   * Returns a process that pauses {@code node} for 90 ms of each 100. It ends with the node, with
+   * this JVM, or on SIGTERM, and leaves the node running.
+   */
+  synchronized Process throttleCpu(NodeConfig node) throws IOException {
+    String script =
+        "trap 'kill -s CONT $1; exit' TERM;"
+            + " while kill -0 $PPID && kill -s STOP $1; do sleep 0.09; kill -s CONT $1; sleep 0.01; done";
+    return new ProcessBuilder("sh", "-c", script, "sh", Long.toString(getProcessId(node)))
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start();
+  }
+
   private long getProcessId(NodeConfig node) {
     Process process = processes.get(node);
     if (process == null || !process.isAlive()) {

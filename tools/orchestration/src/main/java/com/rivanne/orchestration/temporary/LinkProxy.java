@@ -73,6 +73,7 @@ final class LinkProxy implements AutoCloseable {
     byte[] buffer = new byte[BUFFER_BYTES];
     while (true) {
       int length = readBytes(source, buffer);
+      gate.waitForRetransmission();
       gate.waitUntilOpen();
       if (length == END_OF_STREAM) {
         destination.close();

@@ -53,7 +53,16 @@ public final class ProxyNetwork {
         .anyMatch(TrafficGate::isWithholding);
   }
 
+  /** Loses 5% of what {@code node} exchanges with other nodes, until {@link #healPartitions}. */
+  public synchronized void losePackets(NodeConfig node) {
+    for (NodeConfig peer : deployment.config().nodes()) {
+      getGate(node, peer).setLossy(true);
+      getGate(peer, node).setLossy(true);
+    }
+  }
+
   public synchronized void healPartitions() {
+    gates.values().forEach(gate -> gate.setLossy(false));
     gates.values().forEach(gate -> gate.setBlocked(false));
   }
 

@@ -15,6 +15,7 @@ import com.rivanne.orchestration.ClusterStarter;
 import com.rivanne.orchestration.NodeProcesses;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.orchestration.TopologyChange;
+import com.rivanne.storage.local.InjectedSyncDelay;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -142,6 +143,20 @@ public final class TemporaryCluster implements AutoCloseable {
     processes.sendSignal(node, "CONT");
   }
 
+  /** Gives {@code node} a tenth of its CPU time, until the returned process is destroyed. */
+  public Process throttleCpu(NodeConfig node) throws IOException {
+    return processes.throttleCpu(node);
+  }
+
+  /** Adds {@code delayMs} to each sync of the log of {@code node}, also after a restart. */
+  public void setSyncDelay(NodeConfig node, int delayMs) throws IOException {
+    Files.write(getSyncDelayFile(node), new byte[delayMs]);
+  }
+
+  private Path getSyncDelayFile(NodeConfig node) {
+    return directory.getNodeDirectory(node.name()).resolve("sync-delay");
+  }
+
   /** Kills {@code node} and empties its data directory. */
   public void wipeNode(NodeConfig node) throws IOException {
     killNodes(List.of(node));
@@ -194,6 +209,9 @@ public final class TemporaryCluster implements AutoCloseable {
     // Its nodes restart often, and touching a large heap would dominate each start.
     List<String> jvmOptions =
         new ArrayList<>(List.of("-Xms256m", "-Xmn128m", "-XX:-AlwaysPreTouch"));
+    if (links == Links.PROXIED) {
+      jvmOptions.add("-D" + InjectedSyncDelay.FILE_PROPERTY + "=" + getSyncDelayFile(node));
+    }
     if (Machine.detectResources().coreCount() <= MAX_CORES_WITHOUT_OPTIMIZER) {
       jvmOptions.add("-XX:TieredStopAtLevel=1");
     }

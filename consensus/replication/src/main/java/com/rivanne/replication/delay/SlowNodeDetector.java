@@ -1,0 +1,81 @@
+package com.rivanne.replication.delay;
+
+import com.rivanne.transport.NodeEvent;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether this node is slow: its delay is far above that of most of its peers. So an
+ * overload of all nodes makes none slow, and neither does one busy event loop. Thread-safe.
+ *
+ * <p>A node can look healthy only because it leads nothing. It therefore stays slow for a hold
+ * time, which doubles with each relapse.
+ */
+public final class SlowNodeDetector {
+  private static final long MIN_EXCESS_NS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int MIN_RATIO = 4;
+  // Peers that slow down at the same time announce their delays meanwhile.
+  private static final long CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long MIN_HOLD_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_HOLD_NS = TimeUnit.SECONDS.toNanos(320);
+
+  private final long[] loopDelaysNs;
+  private final long[] syncDelaysNs;
+  private volatile boolean isSlow;
+  private boolean isExceeding;
+  private long excessStartNs;
+  private long holdNs;
+  private long lastSlowTimeNs;
+
+  public SlowNodeDetector(int loopCount) {
+    loopDelaysNs = new long[loopCount];
+    syncDelaysNs = new long[loopCount];
+  }
+
+  public boolean isSlow() {
+    return isSlow;
+  }
+
+  /**
+   * Returns the node's delay: the median of its loops' own delays, plus the longest of their syncs,
+   * because they share one log and some may not write.
+   */
+  public synchronized long recordLoopDelays(int loopIndex, long loopDelayNs, long syncDelayNs) {
+    loopDelaysNs[loopIndex] = loopDelayNs;
+    syncDelaysNs[loopIndex] = syncDelayNs;
+    return sortCopy(loopDelaysNs)[(loopDelaysNs.length - 1) / 2]
+        + Arrays.stream(syncDelaysNs).max().orElseThrow();
+  }
+
+  /** {@code peerDelaysNs} has the delay that each connected peer last announced. */
+  public synchronized void compareDelays(long nowNs, long delayNs, long[] peerDelaysNs) {
+    long peerDelayNs =
+        peerDelaysNs.length == 0 ? delayNs : sortCopy(peerDelaysNs)[peerDelaysNs.length / 2];
+    if (delayNs <= MIN_EXCESS_NS + MIN_RATIO * peerDelayNs) {
+      isExceeding = false;
+    } else if (!isExceeding) {
+      isExceeding = true;
+      excessStartNs = nowNs;
+    }
+    if (isExceeding && nowNs - excessStartNs >= CONFIRMATION_NS) {
+      if (!isSlow) {
+        boolean isRelapse = nowNs - lastSlowTimeNs < 2 * MAX_HOLD_NS;
+        holdNs = Math.clamp(isRelapse ? 2 * holdNs : 0, MIN_HOLD_NS, MAX_HOLD_NS);
+        isSlow = true;
+        NodeEvent.NODE_SLOW.logEvent(
+            "delay_ms",
+            TimeUnit.NANOSECONDS.toMillis(delayNs),
+            "peer_delay_ms",
+            TimeUnit.NANOSECONDS.toMillis(peerDelayNs));
+      }
+      lastSlowTimeNs = nowNs;
+    } else if (isSlow && nowNs - lastSlowTimeNs > holdNs) {
+      isSlow = false;
+      NodeEvent.NODE_NO_LONGER_SLOW.logEvent();
+    }
+  }
+
+  private static long[] sortCopy(long[] values) {
+    return Arrays.stream(values).sorted().toArray();
+  }
+}

@@ -1,0 +1,42 @@
+package com.rivanne.replication.host;
+
+import com.rivanne.replication.delay.DelayWindow;
+import com.rivanne.replication.delay.SlowNodeDetector;
+import com.rivanne.replication.leadership.LeadershipPolicy;
+import com.rivanne.replication.loop.LoopContext;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gives the {@link SlowNodeDetector} the delays of one event loop: the lateness of its timer, the
+ * round trip to its fastest peer, and the duration of its syncs. These show a lack of CPU time,
+ * packet loss and a slow disk. Owned by the event loop.
+ */
+final class DelayMonitor {
+  private static final long INTERVAL_NS =
+      TimeUnit.MILLISECONDS.toNanos(LeadershipPolicy.CHECK_INTERVAL_MS);
+
+  private final LoopContext context;
+  private final DelayWindow lateness = new DelayWindow();
+  private long previousTimeNs;
+
+  DelayMonitor(LoopContext context) {
+    this.context = context;
+    previousTimeNs = context.loop().getTimeNs();
+  }
+
+  /** Call once in each {@link LeadershipPolicy#CHECK_INTERVAL_MS}. */
+  void checkDelays() {
+    long nowNs = context.loop().getTimeNs();
+    lateness.recordDelay(nowNs, nowNs - previousTimeNs - INTERVAL_NS);
+    previousTimeNs = nowNs;
+    long loopDelayNs = lateness.computeMeanNs(nowNs) + context.network().computeNetworkDelayNs();
+    SlowNodeDetector detector = context.leadershipFlags().getSlowNodeDetector();
+    long nodeDelayNs =
+        detector.recordLoopDelays(
+            context.loopIndex(), loopDelayNs, context.disk().computeSyncDelayNs());
+    context.network().sendProbes(nodeDelayNs);
+    if (context.loopIndex() == 0) {
+      detector.compareDelays(nowNs, nodeDelayNs, context.network().listPeerDelaysNs());
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package com.rivanne.storage.local;
+
+import java.io.File;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slow disk of {@code fault-test}, which has no privileges to slow a device. If {@link
+ * #FILE_PROPERTY} names a file, each write-through write takes a millisecond for each of its bytes.
+ */
+public final class InjectedSyncDelay {
+  public static final String FILE_PROPERTY = "rivanne.syncDelayFile";
+
+  private static final @Nullable String PATH = System.getProperty(FILE_PROPERTY);
+
+  private InjectedSyncDelay() {}
+
+  static void delaySync() {
+    if (PATH != null) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(new File(PATH).length()));
+    }
+  }
+}
