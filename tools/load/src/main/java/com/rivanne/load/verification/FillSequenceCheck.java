@@ -24,18 +24,13 @@ public final class FillSequenceCheck {
 
   private static final long PRICE_FACTOR = mixBits(1) | 1;
   private static final long QUANTITY_FACTOR = mixBits(2) | 1;
-  private static final int BUFFER_SIZE = 512;
+  private static final int BUFFER_SIZE = 128;
 
   private final long[] words;
 
-  // The recent fills, by column. The JIT compiler vectorizes their hashes, and the cache misses of
-  // their digests overlap.
-  private final long[] sequences = new long[BUFFER_SIZE];
-  private final long[] terms = new long[BUFFER_SIZE];
-  private final long[] sequenceSteps = new long[BUFFER_SIZE];
-  // Twice the instrument ID, plus 1 for the side of isPrimaryFill.
-  private final int[] instrumentSides = new int[BUFFER_SIZE];
-  private int bufferedCount;
+  // The instrument and the changes of each recent fill. In bulk, their cache misses overlap.
+  private final long[] bufferedWords = new long[DIGEST_WORDS * BUFFER_SIZE];
+  private int bufferedLength;
 
   public FillSequenceCheck(ReferenceData referenceData) {
     this(new long[DIGEST_WORDS * referenceData.getInstruments().size()]);
@@ -52,42 +47,40 @@ public final class FillSequenceCheck {
   /** Returns the digests of all fills so far. */
   @JsonValue
   private long[] flushBuffer() {
-    for (int index = 0; index < bufferedCount; index++) {
-      sequenceSteps[index] = mixBits(sequences[index]);
-    }
-    for (int index = 0; index < bufferedCount; index++) {
-      terms[index] = mixBits(sequenceSteps[index] + terms[index]);
-    }
-    for (int index = 0; index < bufferedCount; index++) {
-      sequenceSteps[index] -= mixBits(sequences[index] - 1);
-    }
-    for (int index = 0; index < bufferedCount; index++) {
-      // Arithmetic, because the CPU cannot predict a branch on the side.
-      long primaryBit = instrumentSides[index] & 1;
+    for (int index = 0; index < bufferedLength; index += DIGEST_WORDS) {
+      long sequence = bufferedWords[index + LAST_SEQUENCE];
       addDigest(
-          DIGEST_WORDS * (instrumentSides[index] >> 1),
-          sequences[index],
-          sequences[index],
-          -primaryBit & sequenceSteps[index],
-          (2 * primaryBit - 1) * terms[index]);
+          DIGEST_WORDS * (int) bufferedWords[index],
+          sequence,
+          sequence,
+          bufferedWords[index + SEQUENCE_SUM],
+          bufferedWords[index + SIDE_DIFFERENCE]);
     }
-    bufferedCount = 0;
+    bufferedLength = 0;
     return words;
   }
 
   public void addFill(ExecutionReport fill) {
+    long sequence = fill.getFillSequence();
+    long sequenceHash = mixBits(sequence);
+    // Arithmetic, because the CPU cannot predict a branch on the side.
     int primaryBit = fill.isPrimaryFill() ? 1 : 0;
     int passiveSideCode = fill.getSideCode() ^ primaryBit;
-    int index = bufferedCount++;
-    sequences[index] = fill.getFillSequence();
     // The factors are odd, so that a change of any one term changes the hash.
-    terms[index] =
-        2 * fill.getEpoch()
-            + passiveSideCode
-            + PRICE_FACTOR * fill.getPrice()
-            + QUANTITY_FACTOR * fill.getQuantity();
-    instrumentSides[index] = 2 * fill.getInstrumentId() + primaryBit;
-    if (bufferedCount == BUFFER_SIZE) {
+    long termsHash =
+        mixBits(
+            sequenceHash
+                + 2 * fill.getEpoch()
+                + passiveSideCode
+                + PRICE_FACTOR * fill.getPrice()
+                + QUANTITY_FACTOR * fill.getQuantity());
+    bufferedWords[bufferedLength] = fill.getInstrumentId();
+    bufferedWords[bufferedLength + LAST_SEQUENCE] = sequence;
+    bufferedWords[bufferedLength + SEQUENCE_SUM] =
+        primaryBit * (sequenceHash - mixBits(sequence - 1));
+    bufferedWords[bufferedLength + SIDE_DIFFERENCE] = (2L * primaryBit - 1) * termsHash;
+    bufferedLength += DIGEST_WORDS;
+    if (bufferedLength == bufferedWords.length) {
       flushBuffer();
     }
   }
