@@ -7,13 +7,24 @@ interface BlockEncoder {
   /** Returns an encoder that continues {@code payload} after the events through a sequence. */
   static BlockEncoder resumeBlock(byte[] payload, long throughSequence) {
     EventDecoder decoder = new EventDecoder(payload);
-    BlockEncoder encoder = decoder.isPacked() ? new EventRows() : new LegacyBlockEncoder();
+    BlockEncoder encoder = createEncoder(decoder.getVersion());
     encoder.startBlock(decoder.getNextSequence(), decoder.getEvent().fillCount);
     while (decoder.getNextSequence() <= throughSequence && decoder.readNextEvent()) {
       encoder.writeEvent(decoder.getEvent());
     }
     return encoder;
   }
+
+  static BlockEncoder createEncoder(int version) {
+    return switch (version) {
+      case EventFormat.VARINT_VERSION -> new LegacyBlockEncoder();
+      case EventFormat.PACKED_VERSION, EventFormat.EXTENDED_VERSION -> new LegacyEventRows();
+      default -> new EventRows();
+    };
+  }
+
+  /** Returns the lowest version that the encoder's blocks can have. */
+  int getVersion();
 
   /** Discards the current block and starts one that follows {@code fillCount} fills. */
   void startBlock(long firstSequence, long fillCount);
@@ -27,6 +38,11 @@ interface BlockEncoder {
 
   /** As {@link #writeEvent}, for a caller that knows the type. */
   default void writeFill(Event event) {
+    writeEvent(event);
+  }
+
+  /** As {@link #writeEvent}, for a caller that knows the type. */
+  default void writeExpiry(Event event) {
     writeEvent(event);
   }
 

@@ -1,320 +1,338 @@
 package com.rivanne.history;
 
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.column.AmountColumn;
 import com.rivanne.history.column.ColumnPacker;
 import com.rivanne.history.column.ColumnWriter;
-import com.rivanne.history.column.IdColumnWriter;
 import com.rivanne.history.column.IdWords;
-import com.rivanne.protocol.Action;
-import org.agrona.collections.Int2IntHashMap;
+import com.rivanne.history.column.KeyPacker;
+import com.rivanne.history.column.WordColumn;
+import com.rivanne.history.column.WordPacker;
+import com.rivanne.history.layout.HistoryLayout;
+import java.util.Arrays;
 
 /**
- * Packs {@link EventRows} into the {@linkplain BlockColumn columns} of a block. {@link
+ * Packs {@link EventRows} into a block of version 4, which docs/history.md describes. {@link
  * BlockUnpacker} is its inverse. A thread's shards share one instance, which so stays in its cache.
+ *
+ * <p>Each pass is a short loop over arrays in local variables, which the compiler keeps in
+ * registers, and avoids the branches that depend on the order of events.
  */
 final class BlockPacker {
-  private static final ThreadLocal<BlockPacker> PACKERS = ThreadLocal.withInitial(BlockPacker::new);
-  private static final int ORDER_TABLE_SIZE = 2048;
-  private static final int NO_SLOT = -1;
+  // The two-bit codes of references. A link is an order's index, without its highest bit.
+  static final int RESTATED = 0;
+  static final int LAST_PASSIVE = 1;
+  static final int LINKED = 2;
+  static final int CODES_PER_WORD = Long.SIZE / 2;
 
-  private final ColumnWriter[] columns = new ColumnWriter[BlockColumn.values().length];
-  private final ColumnWriter kindColumn = addColumn(BlockColumn.KIND);
-  private final ColumnWriter clockGapColumn = addColumn(BlockColumn.CLOCK_GAP);
-  private final ColumnWriter epochChangeColumn = addColumn(BlockColumn.EPOCH_CHANGE);
-  private final ColumnWriter timeChangeColumn = addColumn(BlockColumn.TIME_CHANGE);
-  private final ColumnWriter instrumentSlotColumn = addColumn(BlockColumn.INSTRUMENT_SLOT);
-  private final ColumnWriter instrumentIdColumn = addColumn(BlockColumn.INSTRUMENT_ID);
-  private final ColumnWriter firstPriceColumn = addColumn(BlockColumn.FIRST_PRICE);
-  private final ColumnWriter dayPriceColumn = addColumn(BlockColumn.DAY_PRICE);
-  private final ColumnWriter immediatePriceColumn = addColumn(BlockColumn.IMMEDIATE_PRICE);
-  private final ColumnWriter earlierOrderPriceColumn = addColumn(BlockColumn.EARLIER_ORDER_PRICE);
-  private final ColumnWriter marketPriceColumn = addColumn(BlockColumn.MARKET_PRICE);
-  private final ColumnWriter quantityColumn = addColumn(BlockColumn.QUANTITY);
-  private final ColumnWriter fillCountColumn = addColumn(BlockColumn.FILL_COUNT);
-  private final ColumnWriter orderLinkColumn = addColumn(BlockColumn.ORDER_LINK);
-  private final ColumnWriter earlierOrderAgeColumn = addColumn(BlockColumn.EARLIER_ORDER_AGE);
-  private final ColumnWriter earlierOrderRemainderColumn =
-      addColumn(BlockColumn.EARLIER_ORDER_REMAINDER);
-  private final ColumnWriter filledQuantityColumn = addColumn(BlockColumn.FILLED_QUANTITY);
-  private final ColumnWriter fillSequenceSkipColumn = addColumn(BlockColumn.FILL_SEQUENCE_SKIP);
-  private final ColumnWriter fillShortfallColumn = addColumn(BlockColumn.FILL_SHORTFALL);
-  private final ColumnWriter rejectedPriceColumn = addColumn(BlockColumn.REJECTED_PRICE);
-  private final ColumnWriter rejectedQuantityColumn = addColumn(BlockColumn.REJECTED_QUANTITY);
-  private final ColumnWriter extensionColumn = new ColumnWriter();
-  private final IdColumnWriter usedIds = new IdColumnWriter();
-  private final IdColumnWriter earlierOrderIds = new IdColumnWriter();
-  private final ColumnPacker columnPacker = new ColumnPacker();
-  private final ByteWriter block = new ByteWriter();
-  private final InstrumentSlots slots = new InstrumentSlots();
-  private final Int2IntHashMap slotIndexByInstrument = new Int2IntHashMap(256, 0.5f, NO_SLOT);
-  private final KnownOrders orders = new KnownOrders(ORDER_TABLE_SIZE);
+  private static final ThreadLocal<BlockPacker> PACKERS = ThreadLocal.withInitial(BlockPacker::new);
+  // A sequence has at most two rows, and a continuation two more. The surplus is padding, and also
+  // keeps the columns in different cache sets.
+  private static final int CAPACITY = 2 * OrderIndexes.OWN_COUNT + 72;
+  private static final int INSTRUMENT_TABLE_SIZE = 8192;
+
+  // The words of an instrument's slot, which are 0 until they are set.
+  private static final int INSTRUMENT_ID = 0;
+  private static final int BASE_PRICE = 1;
+  private static final int LAST_DAY_PRICE = 2;
+  private static final int LAST_RESTATED_PRICE = 3;
+  private static final int LAST_FILL_SEQUENCE = 4;
+  // For each side, an order's index.
+  private static final int LAST_PASSIVE_ORDER = 5;
+  private static final int SLOT_WORDS = 8;
+
+  private final long[] slots = new long[OrderIndexes.OWN_COUNT * SLOT_WORDS];
   // Direct-mapped. An index that an earlier block left cannot match, so it is never cleared.
-  private final int[] orderBySequence = new int[ORDER_TABLE_SIZE];
-  private EventRows rows = new EventRows();
-  private IdWords ids = rows.getIds();
-  private long sequence;
+  private final char[] slotByInstrument = new char[INSTRUMENT_TABLE_SIZE];
+  // The last row that stated an order with each index. The extra element takes unindexed orders.
+  private final char[] rowByOrder = new char[OrderIndexes.COUNT + 1];
+  // The keys of the heads, and then those of the restated orders.
+  private final int[] firms = new int[CAPACITY];
+  private final long[] ids = new long[CAPACITY];
+  private final int[] restatedRows = new int[CAPACITY];
+
+  private final long[] kinds = new long[CAPACITY];
+  private final long[] codes = new long[CAPACITY];
+  private final long[] links = new long[CAPACITY];
+  private final long[] ages = new long[CAPACITY];
+  private final AmountColumn terms = new AmountColumn(CAPACITY);
+  private final AmountColumn instruments = new AmountColumn(CAPACITY);
+  private final AmountColumn restatedTerms = new AmountColumn(CAPACITY);
+  private final WordColumn filledQuantities = new WordColumn(CAPACITY);
+  private final WordColumn firstFillSequences = new WordColumn(CAPACITY);
+  private final WordColumn fillSequenceSkips = new WordColumn(CAPACITY);
+  private final WordColumn scratchColumn = new WordColumn(CAPACITY);
+
+  private final KeyPacker keyPacker = new KeyPacker(CAPACITY);
+  private final WordPacker wordPacker = new WordPacker();
+  private final ColumnPacker extensionPacker = new ColumnPacker();
+  private final ColumnWriter extensionColumn = new ColumnWriter();
+  private final ByteWriter extensionBytes = new ByteWriter();
+  private final ByteWriter block = new ByteWriter();
+  private int slotCount;
+  private int linkCount;
+  private int restatedCount;
 
   private BlockPacker() {}
 
-  static byte[] packBlock(EventRows rows, long firstSequence, long fillCount) {
+  /** Changes nothing in {@code rows}, so any threads may call it on a complete block. */
+  static byte[] packBlock(EventRows rows) {
     BlockPacker packer = PACKERS.get();
-    packer.splitRows(rows, firstSequence);
-    return packer.drainColumns(firstSequence, fillCount);
+    Arrays.fill(packer.slots, 0, packer.slotCount * SLOT_WORDS, 0);
+    Arrays.fill(packer.rowByOrder, (char) 0);
+    packer.assignSlots(rows.words, rows.getHeadCount());
+    packer.encodeTerms(rows.words, rows.getHeadCount(), rows.firstSequence);
+    packer.findLinks(rows.words, rows.getReferenceCount(), rows.ids);
+    packer.encodeReferences(rows.words, rows.getReferenceCount());
+    packer.restateOrders(rows.words, rows.getHeadCount(), rows.firstSequence);
+    return packer.drainColumns(rows);
   }
 
-  private void splitRows(EventRows source, long firstSequence) {
-    rows = source;
-    ids = source.getIds();
-    sequence = firstSequence;
-    slots.clear();
-    slotIndexByInstrument.clear();
-    orders.clear();
-    long epoch = 0;
-    long timeUs = 0;
-    int clockGap = 0;
-    int row = 0;
-    while (row < source.getLength()) {
-      long kind = source.getWord(row, EventRows.KIND);
-      if (EventKinds.getCategory(kind) == EventKinds.CLOCK) {
-        clockGapColumn.addValue(clockGap);
-        epochChangeColumn.addValue(source.getWord(row, EventRows.EPOCH) - epoch);
-        timeChangeColumn.addValue(source.getWord(row, EventRows.TIME) - timeUs);
-        epoch = source.getWord(row, EventRows.EPOCH);
-        timeUs = source.getWord(row, EventRows.TIME);
-        clockGap = 0;
-        row += EventRows.CLOCK_ROW_WORDS;
-        kind = source.getWord(row, EventRows.KIND);
+  /** An instrument that collides with another only takes a further slot. */
+  private void assignSlots(long[] words, int headCount) {
+    char[] table = slotByInstrument;
+    long[] slotWords = slots;
+    int[] headFirms = firms;
+    long[] headIds = ids;
+    long[] headKinds = kinds;
+    int count = 0;
+    for (int head = 0; head < headCount; head++) {
+      int row = EventRows.FIRST_HEAD_ROW + head * EventRows.ROW_WORDS;
+      long firmAndInstrument = words[row + EventRows.FIRM];
+      headFirms[head] = (int) firmAndInstrument;
+      headIds[head] = words[row + EventRows.ID];
+      long instrumentId = firmAndInstrument >>> Integer.SIZE;
+      int slotIndex = table[(int) instrumentId & (INSTRUMENT_TABLE_SIZE - 1)];
+      if (slotIndex >= count || slotWords[slotIndex * SLOT_WORDS + INSTRUMENT_ID] != instrumentId) {
+        slotIndex = count++;
+        slotWords[slotIndex * SLOT_WORDS + INSTRUMENT_ID] = instrumentId;
+        table[(int) instrumentId & (INSTRUMENT_TABLE_SIZE - 1)] = (char) slotIndex;
       }
-      clockGap++;
-      kindColumn.addValue(kind);
-      row = EventKinds.isNewOrder(kind) ? addNewOrder(row, kind) : addOtherEvent(row, kind);
+      headKinds[head] = EventKinds.addSlot(words[row + EventRows.KIND], slotIndex);
     }
+    slotCount = count;
   }
 
-  private byte[] drainColumns(long firstSequence, long fillCount) {
-    block.clear();
-    boolean extended = !rows.getExtensions().isEmpty();
-    int version = extended ? EventFormat.EXTENDED_VERSION : EventFormat.PACKED_VERSION;
-    EventFormat.writeHeader(block, version, firstSequence, fillCount);
-    usedIds.drainIds(columnPacker, block);
-    earlierOrderIds.drainIds(columnPacker, block);
-    block.writeVarInt(orders.getCount());
-    for (ColumnWriter column : columns) {
-      columnPacker.packColumn(column, block);
-      column.clear();
+  /** Also indexes the new orders. */
+  private void encodeTerms(long[] words, int headCount, long firstSequence) {
+    long[] slotWords = slots;
+    long[] headKinds = kinds;
+    char[] table = rowByOrder;
+    long[] pairs = terms.getWords();
+    int pairCount = 0;
+    long immediateOffset = 0;
+    for (int head = 0; head < headCount; head++) {
+      int row = EventRows.FIRST_HEAD_ROW + head * EventRows.ROW_WORDS;
+      long kind = headKinds[head];
+      long price = words[row + EventRows.PRICE];
+      boolean enters = EventKinds.isNewOrder(kind);
+      if (enters) {
+        long sequence = words[row + EventRows.ORDER_SEQUENCE];
+        table[OrderIndexes.computeOwnIndex(sequence, firstSequence)] = (char) row;
+      } else {
+        enters = EventKinds.isReentry(kind);
+        if (!enters && !EventKinds.hasPlainTerms(kind)) {
+          continue;
+        }
+      }
+      if (enters && !EventKinds.isMarketOrder(kind)) {
+        int slot = EventKinds.getSlot(kind) * SLOT_WORDS;
+        int sideCode = EventKinds.getOrderSideCode(kind);
+        // All ones for an order that cannot rest, whose offset is predicted by the last such one's.
+        long immediateMask = EventKinds.getImmediateMask(kind);
+        long expectedOffset = immediateOffset & immediateMask;
+        long dayPrice = slotWords[slot + LAST_DAY_PRICE];
+        if (dayPrice == 0) {
+          long estimate = price - EventFormat.orientPriceChange(expectedOffset, sideCode);
+          dayPrice = findBasePrice(slotWords, slot, estimate);
+        }
+        slotWords[slot + LAST_DAY_PRICE] = price + ((dayPrice - price) & immediateMask);
+        price = EventFormat.orientPriceChange(price - dayPrice, sideCode) - expectedOffset;
+        immediateOffset += price & immediateMask;
+      }
+      pairs[pairCount++] = terms.encodePair(price, words[row + EventRows.QUANTITY]);
     }
-    if (extended) {
-      rows.getExtensions().packColumns(columnPacker, extensionColumn, block);
+    terms.setCount(pairCount);
+  }
+
+  /** Returns the slot's base price, which becomes {@code price}, but never 0, if there is none. */
+  private static long findBasePrice(long[] slotWords, int slot, long price) {
+    if (slotWords[slot + BASE_PRICE] == 0) {
+      slotWords[slot + BASE_PRICE] = price == 0 ? 1 : price;
+    }
+    return slotWords[slot + BASE_PRICE];
+  }
+
+  /**
+   * Compares each reference with the last row of its order, so that a link never hides a
+   * difference. Sets its element of {@link #links} to -1 if they are equal, and otherwise to 0.
+   */
+  private void findLinks(long[] words, int referenceCount, IdWords idWords) {
+    char[] table = rowByOrder;
+    long[] linkMasks = links;
+    int[] restated = restatedRows;
+    int count = 0;
+    for (int index = 0; index < referenceCount; index++) {
+      int row = words.length - (index + 1) * EventRows.ROW_WORDS;
+      long source = words[row + EventRows.FIRM];
+      int orderIndex = getOrderIndex(source);
+      int known = table[orderIndex];
+      long difference =
+          (words[known + EventRows.ORDER_SEQUENCE] ^ words[row + EventRows.ORDER_SEQUENCE])
+              | ((words[known + EventRows.FIRM] ^ source) << Integer.SIZE);
+      long termsDifference =
+          (words[known + EventRows.REMAINDER]
+                  - words[row + EventRows.REMAINDER]
+                  - words[row + EventRows.QUANTITY])
+              | (words[known + EventRows.PRICE] ^ words[row + EventRows.PRICE]);
+      long id = words[row + EventRows.ID];
+      difference |=
+          id < 0
+              ? idWords.compareText(id, words[known + EventRows.ID])
+              : id ^ words[known + EventRows.ID];
+      if ((source & EventRows.REENTRY_FLAG) == 0) {
+        difference |= termsDifference;
+        table[orderIndex] = (char) row;
+      } else {
+        table[orderIndex] =
+            (char) (EventRows.FIRST_HEAD_ROW + getHead(source) * EventRows.ROW_WORDS);
+      }
+      int restatedIncrement = WordPacker.countNonZero(difference);
+      linkMasks[index] = restatedIncrement - 1L;
+      restated[count] = row;
+      count += restatedIncrement;
+    }
+    restatedCount = count;
+  }
+
+  /** Replaces the output of {@link #findLinks} by the column of links. */
+  private void encodeReferences(long[] words, int referenceCount) {
+    long[] slotWords = slots;
+    long[] headKinds = kinds;
+    long[] linkWords = links;
+    long[] codeWords = codes;
+    Arrays.fill(codeWords, 0, referenceCount / CODES_PER_WORD + 1, 0);
+    int count = 0;
+    for (int index = 0; index < referenceCount; index++) {
+      int row = words.length - (index + 1) * EventRows.ROW_WORDS;
+      long source = words[row + EventRows.FIRM];
+      int orderIndex = getOrderIndex(source);
+      long code = LINKED + (long) (orderIndex >>> HistoryLayout.MAX_SEQUENCES_PER_BLOCK_LOG2);
+      if ((source & (EventRows.CANCELLATION_FLAG | EventRows.REENTRY_FLAG)) == 0) {
+        int slot = EventKinds.getSlot(headKinds[getHead(source)]) * SLOT_WORDS;
+        int passiveOffset = slot + LAST_PASSIVE_ORDER + getSideCode(source);
+        // All ones for the last passive order.
+        long lastMask = ((slotWords[passiveOffset] ^ orderIndex) - 1) >> 63;
+        code ^= (code ^ LAST_PASSIVE) & lastMask;
+        slotWords[passiveOffset] = orderIndex;
+        long fillSequence = words[row + EventRows.FILL_SEQUENCE];
+        long lastFillSequence = slotWords[slot + LAST_FILL_SEQUENCE];
+        slotWords[slot + LAST_FILL_SEQUENCE] = fillSequence;
+        if (lastFillSequence == 0) {
+          firstFillSequences.addWord(fillSequence);
+        } else if (fillSequence != lastFillSequence + 1) {
+          fillSequenceSkips.addWord(index);
+          fillSequenceSkips.addWord(fillSequence - lastFillSequence - 1);
+        }
+      } else {
+        filledQuantities.addWord(words[row + EventRows.FILLED_QUANTITY]);
+      }
+      code &= linkWords[index];
+      linkWords[count] = orderIndex & (OrderIndexes.OWN_COUNT - 1);
+      count += (int) (code >>> 1);
+      codeWords[index >>> 5] |= code << (2 * index);
+    }
+    linkCount = count;
+  }
+
+  private void restateOrders(long[] words, int headCount, long firstSequence) {
+    long[] slotWords = slots;
+    long[] pairs = restatedTerms.getWords();
+    int pairCount = 0;
+    for (int index = 0; index < restatedCount; index++) {
+      int row = restatedRows[index];
+      long source = words[row + EventRows.FIRM];
+      firms[headCount + index] = (int) source;
+      ids[headCount + index] = words[row + EventRows.ID];
+      ages[index] = WordPacker.encodeSigned(firstSequence - words[row + EventRows.ORDER_SEQUENCE]);
+      if ((source & EventRows.REENTRY_FLAG) == 0) {
+        int slot = EventKinds.getSlot(kinds[getHead(source)]) * SLOT_WORDS;
+        long price = words[row + EventRows.PRICE];
+        long lastPrice = slotWords[slot + LAST_RESTATED_PRICE];
+        if (lastPrice == 0) {
+          lastPrice = findBasePrice(slotWords, slot, price);
+        }
+        slotWords[slot + LAST_RESTATED_PRICE] = price;
+        pairs[pairCount++] =
+            restatedTerms.encodePair(
+                EventFormat.orientPriceChange(price - lastPrice, getSideCode(source)),
+                words[row + EventRows.QUANTITY] + words[row + EventRows.REMAINDER]);
+      }
+    }
+    restatedTerms.setCount(pairCount);
+  }
+
+  private static int getOrderIndex(long source) {
+    return (int) (source >>> EventRows.ORDER_INDEX_SHIFT) & (OrderIndexes.COUNT - 1);
+  }
+
+  private static int getHead(long source) {
+    return (int) (source >>> EventRows.HEAD_SHIFT);
+  }
+
+  private static int getSideCode(long source) {
+    return (int) (source >>> EventRows.SIDE_SHIFT) & 1;
+  }
+
+  private byte[] drainColumns(EventRows rows) {
+    block.clear();
+    EventFormat.writeHeader(
+        block, EventFormat.MASKED_VERSION, rows.firstSequence, rows.earlierFillCount);
+    int headCount = rows.getHeadCount();
+    KeyPacker.Keys keys = new KeyPacker.Keys(firms, ids, rows.ids);
+    keyPacker.packPart(keys, 0, headCount, wordPacker, block);
+    for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+      int slot = slotIndex * SLOT_WORDS;
+      instruments.getWords()[slotIndex] =
+          instruments.encodePair(slots[slot + BASE_PRICE], slots[slot + INSTRUMENT_ID]);
+    }
+    instruments.setCount(slotCount);
+    instruments.drainPairs(wordPacker, block);
+    wordPacker.packWords(kinds, headCount, block);
+    terms.drainPairs(wordPacker, block);
+    // What precedes the references suffices to find a new order or a rejection.
+    if (rows.extensions.isEmpty()) {
+      block.writeVarInt(0);
+    } else {
+      rows.extensions.packColumns(extensionPacker, extensionColumn, extensionBytes);
+      block.writeVarInt(extensionBytes.getLength());
+      block.writeBytes(extensionBytes);
+      extensionBytes.clear();
+    }
+    keyPacker.packPart(keys, headCount, headCount + restatedCount, wordPacker, block);
+    wordPacker.packWords(codes, Math.ceilDiv(rows.getReferenceCount(), CODES_PER_WORD), block);
+    wordPacker.packWords(links, linkCount, block);
+    wordPacker.packWords(ages, restatedCount, block);
+    restatedTerms.drainPairs(wordPacker, block);
+    filledQuantities.drainWords(wordPacker, block);
+    firstFillSequences.drainWords(wordPacker, block);
+    fillSequenceSkips.drainWords(wordPacker, block);
+    rows.shortfalls.forEachOrderedLong(scratchColumn::addWord);
+    scratchColumn.drainWords(wordPacker, block);
+    for (int field = 0; field < EventRows.CLOCK_WORDS; field++) {
+      writeClockField(rows, field);
     }
     return block.toByteArray();
   }
 
-  /** Returns the row after the event and its fills, as the methods below do. */
-  private int addNewOrder(int row, long kind) {
-    addKey(row);
-    return addEnteringOrder(row, row + EventRows.NEW_ORDER_ROW_WORDS, kind, sequence++, 0);
-  }
-
-  private int addOtherEvent(int row, long kind) {
-    if (kind == EventKinds.AUCTION_FILL_KIND) {
-      return addAuctionFill(row);
+  /** Writes the field's first value, or -1 if there is none, and a column of its changes. */
+  private void writeClockField(EventRows rows, int field) {
+    long[] clocks = rows.clocks;
+    block.writeSignedVarLong(rows.clockCount == 0 ? -1 : clocks[field]);
+    for (int clock = 1; clock < rows.clockCount; clock++) {
+      int offset = clock * EventRows.CLOCK_WORDS + field;
+      scratchColumn.addWord(clocks[offset] - clocks[offset - EventRows.CLOCK_WORDS]);
     }
-    int category = EventKinds.getCategory(kind);
-    if (category == EventKinds.EXPIRED
-        || category == EventKinds.PADDING
-        || category == EventKinds.GAP) {
-      sequence += category == EventKinds.GAP ? EventType.GAP.getSequenceCount() : 1;
-      return row + EventRows.BARE_ROW_WORDS;
-    }
-    addKey(row);
-    Action action = EventKinds.getAction(kind);
-    if (category == EventKinds.REJECTED) {
-      addRejection(row, action);
-    } else if (action == Action.CANCEL) {
-      addCancellation(row, kind);
-    } else if (action == Action.MASS_CANCEL) {
-      rejectedQuantityColumn.addValue(rows.getWord(row, EventRows.CANCELLED_ORDER_COUNT));
-    } else {
-      return addReplaceOrContinuation(row, kind);
-    }
-    sequence++;
-    return row + EventRows.FULL_ROW_WORDS;
-  }
-
-  /** States both orders, since they are rarely in the block, and leaves the known orders alone. */
-  private int addAuctionFill(int buyerRow) {
-    int sellerRow = buyerRow + EventRows.FULL_ROW_WORDS;
-    addInstrument(buyerRow);
-    long price = rows.getWord(sellerRow, EventRows.PRICE);
-    addPrice(earlierOrderPriceColumn, price, 0);
-    slots.setLastPrice(price);
-    quantityColumn.addValue(rows.getWord(sellerRow, EventRows.QUANTITY));
-    long fillSequence = rows.getWord(sellerRow, EventRows.FILL_SEQUENCE);
-    fillSequenceSkipColumn.addValue(fillSequence - slots.getLastFillSequence() - 1);
-    slots.setLastFillSequence(fillSequence);
-    for (int row = buyerRow; row <= sellerRow; row += EventRows.FULL_ROW_WORDS) {
-      earlierOrderAgeColumn.addValue(sequence - rows.getWord(row, EventRows.ORDER_SEQUENCE));
-      earlierOrderIds.addId(rows.getFirm(row), rows.getWord(row, EventRows.ID), ids);
-      earlierOrderRemainderColumn.addValue(rows.getWord(row, EventRows.PASSIVE_REMAINDER));
-    }
-    sequence += EventType.AUCTION_FILL.getSequenceCount();
-    return buyerRow + EventRows.AUCTION_FILL_WORDS;
-  }
-
-  private void addKey(int row) {
-    addInstrument(row);
-    usedIds.addId(rows.getFirm(row), rows.getWord(row, EventRows.ID), ids);
-  }
-
-  private void addInstrument(int row) {
-    int instrumentId = rows.getInstrumentId(row);
-    int slotIndex = slotIndexByInstrument.get(instrumentId);
-    if (slotIndex == NO_SLOT) {
-      slotIndex = slots.getUsedCount();
-      slotIndexByInstrument.put(instrumentId, slotIndex);
-      slots.addSlot(instrumentId);
-      instrumentIdColumn.addValue(instrumentId);
-    }
-    slots.selectSlot(slotIndex);
-    instrumentSlotColumn.addValue(slotIndex);
-  }
-
-  private void addRejection(int row, Action action) {
-    if (action == Action.CANCEL || action == Action.REPLACE) {
-      usedIds.addId(rows.getFirm(row), rows.getWord(row, EventRows.ORIGINAL_ID), ids);
-    }
-    if (action == Action.NEW || action == Action.REPLACE) {
-      rejectedPriceColumn.addValue(rows.getWord(row, EventRows.PRICE));
-      rejectedQuantityColumn.addValue(rows.getWord(row, EventRows.QUANTITY));
-    }
-  }
-
-  private void addCancellation(int row, long kind) {
-    filledQuantityColumn.addValue(rows.getWord(row, EventRows.FILLED_QUANTITY));
-    addRestingOrder(
-        row,
-        EventKinds.getOrderSideCode(kind),
-        rows.getWord(row, EventRows.ORIGINAL_ID),
-        rows.getWord(row, EventRows.QUANTITY));
-  }
-
-  private int addReplaceOrContinuation(int row, long kind) {
-    long originalId = rows.getWord(row, EventRows.ORIGINAL_ID);
-    int order = findOrder(row, originalId);
-    if (order == KnownOrders.NONE) {
-      addEarlierOrder(row, originalId);
-    } else {
-      addLink(order, EventKinds.getOrderSideCode(kind));
-    }
-    long filledQuantity = rows.getWord(row, EventRows.FILLED_QUANTITY);
-    filledQuantityColumn.addValue(filledQuantity);
-    if (EventKinds.getCategory(kind) == EventKinds.REQUEST) {
-      sequence++;
-    }
-    long orderSequence = rows.getWord(row, EventRows.ORDER_SEQUENCE);
-    return addEnteringOrder(
-        row, row + EventRows.FULL_ROW_WORDS, kind, orderSequence, filledQuantity);
-  }
-
-  private int addEnteringOrder(
-      int row, int firstFillRow, long kind, long orderSequence, long filledQuantity) {
-    int sideCode = EventKinds.getOrderSideCode(kind);
-    long price = rows.getWord(row, EventRows.PRICE);
-    long quantity = rows.getWord(row, EventRows.QUANTITY);
-    boolean canRest = EventKinds.canRest(kind);
-    if (canRest) {
-      addPrice(dayPriceColumn, price, sideCode);
-      slots.setLastPrice(price);
-    } else if (EventKinds.isMarketOrder(kind)) {
-      marketPriceColumn.addValue(price);
-    } else {
-      addPrice(immediatePriceColumn, price, sideCode);
-    }
-    quantityColumn.addValue(quantity);
-    long remainder = Math.max(0, quantity - filledQuantity);
-    int nextRow = firstFillRow;
-    while (nextRow < rows.getLength()
-        && rows.getWord(nextRow, EventRows.KIND) == EventKinds.FILL_KIND) {
-      remainder -= addFill(nextRow, sideCode ^ 1, remainder);
-      nextRow += EventRows.FULL_ROW_WORDS;
-    }
-    fillCountColumn.addValue((nextRow - firstFillRow) / EventRows.FULL_ROW_WORDS);
-    if (canRest) {
-      addKnownOrder(row, orderSequence, rows.getWord(row, EventRows.ID), remainder);
-    }
-    return nextRow;
-  }
-
-  /** Returns the traded quantity. */
-  private long addFill(int row, int passiveSideCode, long aggressorRemainder) {
-    long quantity = rows.getWord(row, EventRows.QUANTITY);
-    long remainder = rows.getWord(row, EventRows.PASSIVE_REMAINDER);
-    long earlierRemainder = remainder + quantity;
-    int order =
-        addRestingOrder(row, passiveSideCode, rows.getWord(row, EventRows.ID), earlierRemainder);
-    orders.setRemainder(order, remainder);
-    fillShortfallColumn.addValue(Math.min(aggressorRemainder, earlierRemainder) - quantity);
-    long fillSequence = rows.getWord(row, EventRows.FILL_SEQUENCE);
-    fillSequenceSkipColumn.addValue(fillSequence - slots.getLastFillSequence() - 1);
-    slots.setLastFill(fillSequence, rows.getWord(row, EventRows.PRICE), passiveSideCode, order);
-    sequence += EventType.FILL.getSequenceCount();
-    return quantity;
-  }
-
-  /** Links or states the order that a fill or a cancellation takes, and returns its index. */
-  private int addRestingOrder(int row, int sideCode, long id, long remainder) {
-    long price = rows.getWord(row, EventRows.PRICE);
-    int order = findOrder(row, id);
-    if (order != KnownOrders.NONE
-        && orders.getPrice(order) == price
-        && orders.getRemainder(order) == remainder) {
-      addLink(order, sideCode);
-      return order;
-    }
-    addEarlierOrder(row, id);
-    addPrice(earlierOrderPriceColumn, price, sideCode);
-    earlierOrderRemainderColumn.addValue(remainder);
-    return addKnownOrder(row, rows.getWord(row, EventRows.ORDER_SEQUENCE), id, remainder);
-  }
-
-  private int findOrder(int row, long id) {
-    long orderSequence = rows.getWord(row, EventRows.ORDER_SEQUENCE);
-    int order = orderBySequence[(int) orderSequence & (ORDER_TABLE_SIZE - 1)];
-    boolean found =
-        orders.getSequence(order) == orderSequence
-            && order < orders.getCount()
-            && orders.getFirm(order) == rows.getFirm(row)
-            && ids.areEqual(orders.getId(order), id);
-    return found ? order : KnownOrders.NONE;
-  }
-
-  private void addLink(int order, int sideCode) {
-    orderLinkColumn.addValue(orders.encodeLink(order, slots.getLastPassive(sideCode)));
-  }
-
-  private void addEarlierOrder(int row, long id) {
-    orderLinkColumn.addValue(KnownOrders.NO_LINK);
-    earlierOrderAgeColumn.addValue(sequence - rows.getWord(row, EventRows.ORDER_SEQUENCE));
-    earlierOrderIds.addId(rows.getFirm(row), id, ids);
-  }
-
-  private int addKnownOrder(int row, long orderSequence, long id, long remainder) {
-    long price = rows.getWord(row, EventRows.PRICE);
-    int order = orders.addOrder(orderSequence, rows.getFirm(row), id, price, remainder);
-    orderBySequence[(int) orderSequence & (ORDER_TABLE_SIZE - 1)] = order;
-    return order;
-  }
-
-  private void addPrice(ColumnWriter column, long price, int sideCode) {
-    if (slots.getLastPrice() == 0) {
-      firstPriceColumn.addValue(price);
-    } else {
-      column.addValue(EventFormat.orientPriceChange(price - slots.getLastPrice(), sideCode));
-    }
-  }
-
-  private ColumnWriter addColumn(BlockColumn column) {
-    columns[column.ordinal()] = new ColumnWriter();
-    return columns[column.ordinal()];
+    scratchColumn.drainWords(wordPacker, block);
   }
 }

@@ -2,241 +2,274 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
-import com.rivanne.history.column.IdColumnReader;
-import com.rivanne.history.column.IdWords;
+import com.rivanne.history.column.WordReader;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import java.util.function.Predicate;
+import org.agrona.collections.IntArrayList;
 
 /** Decodes the events that {@link BlockPacker} packed. Not thread-safe. */
 final class BlockUnpacker implements EventDecoder.Body {
-  private final Event event;
-  private final IdWords ids = new IdWords();
-  private final IdColumnReader usedIds;
-  private final IdColumnReader earlierOrderIds;
-  private final PackedColumns columns;
-  private final InstrumentSlots slots = new InstrumentSlots();
-  private final KnownOrders orders;
-  // The kinds to read before the clock next changes, or a negative number if it never does.
-  private long clockGap;
-  // Of the order that is entering the book.
-  private long pendingFillCount;
-  private long ownId;
-  private boolean canRest;
-  private int extensionCount;
+  private static final ThreadLocal<BlockUnpacker> FINDERS =
+      ThreadLocal.withInitial(() -> new BlockUnpacker(new Event()));
 
-  /** {@code block} is positioned after its header. */
-  BlockUnpacker(ByteReader block, Event event) {
+  private final Event event;
+  private final HeadReader heads = new HeadReader();
+  private final ReferenceReader references = new ReferenceReader(heads);
+  private final ClockField clockHead = new ClockField();
+  private final ClockField clockEpoch = new ClockField();
+  private final ClockField clockTime = new ClockField();
+  private final IntArrayList foundHeads = new IntArrayList();
+  // The current head, and its events that have not been read.
+  private long kind;
+  private int pendingFillCount;
+  private boolean expiryPending;
+  // False while a search skips events.
+  private boolean loadsIds = true;
+
+  private BlockUnpacker(Event event) {
     this.event = event;
-    usedIds = new IdColumnReader(block, ids);
-    earlierOrderIds = new IdColumnReader(block, ids);
-    orders = new KnownOrders(block.readVarInt());
-    columns = new PackedColumns(slots, orders);
-    columns.openColumns(block);
-    readClockGap();
+  }
+
+  /** {@code block} is positioned after its header, here and below. */
+  static BlockUnpacker openBlock(ByteReader block, long firstSequence, Event event) {
+    BlockUnpacker unpacker = new BlockUnpacker(event);
+    unpacker.heads.readKeys(block);
+    unpacker.heads.readColumns(block, firstSequence);
+    unpacker.references.readColumns(block, firstSequence);
+    unpacker.clockHead.readColumn(block);
+    unpacker.clockEpoch.readColumn(block);
+    unpacker.clockTime.readColumn(block);
+    return unpacker;
+  }
+
+  /** Tests the IDs of {@code firm} that the block's requests have, or that rejected ones name. */
+  static boolean listsId(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
+    return FINDERS.get().findHeads(block, firm, condition);
+  }
+
+  /** See {@link EventDecoder#visitRequests}. */
+  static void visitRequests(
+      ByteReader block,
+      long firstSequence,
+      int firm,
+      Predicate<ClientOrderId> condition,
+      Predicate<Event> visitor) {
+    BlockUnpacker finder = FINDERS.get();
+    if (finder.findHeads(block, firm, condition)) {
+      finder.visitFoundHeads(block, firstSequence, visitor);
+    }
+  }
+
+  private boolean findHeads(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
+    heads.readKeys(block);
+    foundHeads.clear();
+    ClientOrderId id = event.passiveClientOrderId;
+    for (int head = 0; head < heads.keys.getCount(); head++) {
+      if (heads.keys.getFirm(head) == firm) {
+        heads.keys.loadId(head, id);
+        if (condition.test(id)) {
+          foundHeads.addInt(head);
+        }
+      }
+    }
+    return !foundHeads.isEmpty();
+  }
+
+  /** Follows the references only if a found request has one. */
+  private void visitFoundHeads(ByteReader block, long firstSequence, Predicate<Event> visitor) {
+    heads.readColumns(block, firstSequence);
+    boolean followsReferences = false;
+    for (int index = 0; index < foundHeads.size(); index++) {
+      followsReferences |= EventKinds.namesOrder(heads.getKind(foundHeads.getInt(index)));
+    }
+    if (followsReferences) {
+      references.readColumns(block, firstSequence);
+    }
+    pendingFillCount = 0;
+    for (int index = 0; index < foundHeads.size(); index++) {
+      int head = foundHeads.getInt(index);
+      head -= EventKinds.getCategory(heads.getKind(head)) == EventKinds.ORIGINAL_ID ? 1 : 0;
+      if (head <= heads.getHead()) {
+        continue;
+      }
+      if (followsReferences) {
+        readThroughHead(head);
+      } else {
+        while (heads.getHead() < head) {
+          kind = heads.readHead();
+        }
+        loadsIds = true;
+        event.setType(loadHead());
+      }
+      if (event.getType().startsRequest() && !visitor.test(event)) {
+        return;
+      }
+    }
+  }
+
+  private void readThroughHead(int lastHead) {
+    while (heads.getHead() < lastHead) {
+      loadsIds = false;
+      while (pendingFillCount > 0) {
+        readFill();
+      }
+      loadsIds = heads.getHead() + 1 == lastHead;
+      readHead();
+    }
   }
 
   @Override
   public boolean readEvent(long sequence) {
-    if (pendingFillCount == 0 && !columns.hasValue(BlockColumn.KIND)) {
-      return false;
-    }
-    event.sequence = sequence;
-    event.lateRequestDay = 0;
     if (pendingFillCount > 0) {
       readFill();
-      event.setType(EventType.FILL);
-      return true;
+    } else if (expiryPending) {
+      expiryPending = false;
+      event.lateRequestDay = 0;
+      event.setCancelCause(EventKinds.getExpiryCause(kind));
+      event.setType(EventType.EXPIRED);
+    } else if (heads.getHead() + 1 == heads.getHeadCount()) {
+      return false;
+    } else {
+      if (heads.getHead() + 1 == clockHead.value) {
+        clockHead.readValue();
+        event.epoch = clockEpoch.readValue();
+        event.timeUs = clockTime.readValue();
+      }
+      readHead();
     }
-    if (clockGap == 0) {
-      event.epoch += columns.readValue(BlockColumn.EPOCH_CHANGE);
-      event.timeUs += columns.readValue(BlockColumn.TIME_CHANGE);
-      readClockGap();
-    }
-    clockGap--;
-    event.setType(readBody(columns.readValue(BlockColumn.KIND)));
+    event.sequence = sequence;
     return true;
   }
 
-  private void readClockGap() {
-    clockGap =
-        columns.hasValue(BlockColumn.CLOCK_GAP) ? columns.readValue(BlockColumn.CLOCK_GAP) : -1;
-  }
-
-  private EventType readBody(long kind) {
-    int category = EventKinds.getCategory(kind);
-    return switch (category) {
-      case EventKinds.REQUEST -> readAcceptedRequest(kind);
-      case EventKinds.REJECTED -> {
-        readRejection(kind);
-        yield EventType.REJECTED;
-      }
-      case EventKinds.CONTINUATION -> {
-        readKey(kind);
-        readReplaceOrContinuation(kind);
-        yield EventType.CONTINUATION;
-      }
-      case EventKinds.FILL -> {
+  private void readHead() {
+    kind = heads.readHead();
+    pendingFillCount = EventKinds.getFillCount(kind);
+    expiryPending = EventKinds.hasExpiry(kind);
+    if (EventKinds.namesOrder(kind)) {
+      loadRequest();
+      if (EventKinds.getCategory(kind) == EventKinds.AUCTION_FILL) {
         readAuctionFill();
-        yield EventType.AUCTION_FILL;
+      } else {
+        event.setType(EventKinds.isReentry(kind) ? readReentry() : readCancellation());
       }
-      case EventKinds.EXPIRED -> {
-        event.setCancelCause(EventKinds.getCancelCause(kind));
-        yield EventType.EXPIRED;
-      }
-      case EventKinds.PADDING, EventKinds.GAP -> {
-        event.clearResult();
-        yield category == EventKinds.GAP ? EventType.GAP : EventType.PADDING;
-      }
-      default ->
-          throw new MalformedDataException(
-              "unknown event kind " + kind + " at sequence " + event.sequence);
-    };
+      return;
+    }
+    if (EventKinds.isNewOrder(kind)) {
+      references.addNewOrder();
+    }
+    event.setType(loadHead());
   }
 
-  private EventType readAcceptedRequest(long kind) {
-    readKey(kind);
-    Action action = event.request.getAction();
-    if (action == Action.NEW) {
-      readEnteringOrder(kind, event.sequence, 0);
+  /** Loads a head that names no order. */
+  private EventType loadHead() {
+    int category = EventKinds.getCategory(kind);
+    if (category == EventKinds.PADDING || category == EventKinds.GAP) {
+      event.lateRequestDay = 0;
+      event.clearResult();
+      return category == EventKinds.GAP ? EventType.GAP : EventType.PADDING;
+    }
+    loadRequest();
+    if (EventKinds.isNewOrder(kind)) {
+      event.setEnteringOrder(heads.getSequence(), event.request.getSide(), 0);
       return EventType.ACCEPTED;
     }
-    if (action == Action.CANCEL) {
-      readCancellation(kind);
-      return EventType.CANCELLED;
+    if (category == EventKinds.REJECTED) {
+      EventKinds.loadRejection(kind, event);
+      if (event.request.hasOriginalId()) {
+        heads.readHead();
+        loadId(heads.getHead(), event.request.getOriginalClientOrderId());
+      }
+      return EventType.REJECTED;
     }
-    if (action == Action.REPLACE) {
-      readReplaceOrContinuation(kind);
-      event.setCancelCause(CancelCause.REQUESTED);
-      return EventType.REPLACED;
+    if (category != EventKinds.REQUEST || EventKinds.getAction(kind) != Action.MASS_CANCEL) {
+      throw new MalformedDataException(
+          "unknown event kind " + kind + " at sequence " + heads.getSequence());
     }
     event.clearResult();
-    event.cancelledOrderCount = (int) columns.readValue(BlockColumn.REJECTED_QUANTITY);
+    event.cancelledOrderCount = (int) heads.getQuantity();
     return EventType.MASS_CANCELLED;
   }
 
-  /** Sets the request's attributes and key, and clears its other fields. */
-  private void readKey(long kind) {
-    EventKinds.loadRequest(kind, event);
-    if (EventKinds.countExtensions(kind) > 0) {
-      columns.readExtensionAt(extensionCount++, event.request);
-    }
-    columns.readInstrument();
-    ownId = usedIds.readId();
-    OrderRequest request = event.request;
-    ids.loadId(ownId, request.getClientOrderId());
-    request.getOriginalClientOrderId().clear();
-    request.setInstrumentId(slots.getInstrumentId()).setFirm(usedIds.getFirm());
-    request.setPrice(Prices.NONE).setQuantity(0);
+  private void loadRequest() {
+    heads.loadRequest(event);
+    loadId(heads.getHead(), event.request.getClientOrderId());
   }
 
-  private void readRejection(long kind) {
-    readKey(kind);
-    EventKinds.loadRejection(kind, event);
-    OrderRequest request = event.request;
-    if (request.hasOriginalId()) {
-      ids.loadId(usedIds.readId(), request.getOriginalClientOrderId());
-    }
-    if (request.hasTerms()) {
-      request.setPrice(columns.readValue(BlockColumn.REJECTED_PRICE));
-      request.setQuantity(columns.readValue(BlockColumn.REJECTED_QUANTITY));
+  private void loadId(int order, ClientOrderId target) {
+    if (loadsIds) {
+      heads.keys.loadId(order, target);
     }
   }
 
-  private void readCancellation(long kind) {
+  private EventType readCancellation() {
     int sideCode = EventKinds.getOrderSideCode(kind);
-    int order = readRestingOrder(sideCode);
-    ids.loadId(orders.getId(order), event.request.getOriginalClientOrderId());
+    int order = references.readRestingOrder(EventKinds.getSlot(kind), sideCode);
+    loadId(order, event.request.getOriginalClientOrderId());
     event.setCancelCause(EventKinds.getCancelCause(kind));
     event.setOrder(
-        orders.getSequence(order),
+        references.getSequence(order),
         Side.fromCode(sideCode),
-        orders.getPrice(order),
-        columns.readValue(BlockColumn.FILLED_QUANTITY),
-        orders.getRemainder(order));
+        references.getPrice(order),
+        references.readFilledQuantity(),
+        references.cancelOrder(order));
+    return EventType.CANCELLED;
   }
 
-  private void readReplaceOrContinuation(long kind) {
-    int order = columns.readLink(EventKinds.getOrderSideCode(kind));
-    boolean linked = order != KnownOrders.NONE;
-    long orderSequence = linked ? orders.getSequence(order) : readEarlierSequence();
-    long originalId = linked ? orders.getId(order) : earlierOrderIds.readId();
-    ids.loadId(originalId, event.request.getOriginalClientOrderId());
-    readEnteringOrder(kind, orderSequence, columns.readValue(BlockColumn.FILLED_QUANTITY));
-  }
-
-  private void readEnteringOrder(long kind, long orderSequence, long filledQuantity) {
-    int sideCode = EventKinds.getOrderSideCode(kind);
-    long price = columns.readOrderPrice(kind);
-    canRest = EventKinds.canRest(kind);
-    event.request.setPrice(price).setQuantity(columns.readValue(BlockColumn.QUANTITY));
-    event.setEnteringOrder(orderSequence, Side.fromCode(sideCode), filledQuantity);
-    pendingFillCount = columns.readValue(BlockColumn.FILL_COUNT);
-    addOrderAfterFills();
-  }
-
-  private void readFill() {
-    int passiveSideCode = event.getSide().getCode() ^ 1;
-    int order = readRestingOrder(passiveSideCode);
-    long earlierRemainder = orders.getRemainder(order);
-    long maxQuantity = Math.min(event.remainingQuantity, earlierRemainder);
-    event.addFill(maxQuantity - columns.readValue(BlockColumn.FILL_SHORTFALL));
-    event.fillSequence =
-        slots.getLastFillSequence() + 1 + columns.readValue(BlockColumn.FILL_SEQUENCE_SKIP);
-    event.fillPrice = orders.getPrice(order);
-    event.passiveOrderSequence = orders.getSequence(order);
-    event.passiveFirm = orders.getFirm(order);
-    event.passiveRemainingQuantity = earlierRemainder - event.fillQuantity;
-    ids.loadId(orders.getId(order), event.passiveClientOrderId);
-    orders.setRemainder(order, event.passiveRemainingQuantity);
-    slots.setLastFill(event.fillSequence, event.fillPrice, passiveSideCode, order);
-    pendingFillCount--;
-    addOrderAfterFills();
+  private EventType readReentry() {
+    int order = references.readReenteringOrder();
+    OrderRequest request = event.request;
+    loadId(order, request.getOriginalClientOrderId());
+    event.setEnteringOrder(
+        references.getSequence(order),
+        Side.fromCode(EventKinds.getOrderSideCode(kind)),
+        references.readFilledQuantity());
+    references.addHeadOrder(event.orderSequence, event.remainingQuantity);
+    if (EventKinds.getCategory(kind) == EventKinds.CONTINUATION) {
+      return EventType.CONTINUATION;
+    }
+    event.setCancelCause(CancelCause.REQUESTED);
+    return EventType.REPLACED;
   }
 
   private void readAuctionFill() {
-    event.fillPrice = columns.readAuctionPrice();
-    long quantity = columns.readValue(BlockColumn.QUANTITY);
-    event.fillSequence =
-        slots.getLastFillSequence() + 1 + columns.readValue(BlockColumn.FILL_SEQUENCE_SKIP);
-    slots.setLastFillSequence(event.fillSequence);
-    ids.loadId(earlierOrderIds.readId(), event.request.getClientOrderId());
-    event.setAuctionBuyer(
-        slots.getInstrumentId(),
-        earlierOrderIds.getFirm(),
-        readEarlierSequence(),
-        columns.readValue(BlockColumn.EARLIER_ORDER_REMAINDER) + quantity);
-    event.addFill(quantity);
-    ids.loadId(earlierOrderIds.readId(), event.passiveClientOrderId);
-    event.passiveFirm = earlierOrderIds.getFirm();
-    event.passiveOrderSequence = readEarlierSequence();
-    event.passiveRemainingQuantity = columns.readValue(BlockColumn.EARLIER_ORDER_REMAINDER);
+    int buyer = references.readReenteringOrder();
+    loadId(buyer, event.request.getClientOrderId());
+    event.setOrder(
+        references.getSequence(buyer),
+        Side.BUY,
+        0,
+        references.readFilledQuantity(),
+        heads.getQuantity());
+    readFill();
+    event.setType(EventType.AUCTION_FILL);
   }
 
-  private void addOrderAfterFills() {
-    if (canRest && pendingFillCount == 0) {
-      int firm = event.request.getFirm();
-      orders.addOrder(event.orderSequence, firm, ownId, event.orderPrice, event.remainingQuantity);
+  private void readFill() {
+    pendingFillCount--;
+    int order = references.readFill(EventKinds.getSlot(kind), event.getSideCode() ^ 1, event);
+    loadId(order, event.passiveClientOrderId);
+    event.lateRequestDay = 0;
+    event.setType(EventType.FILL);
+  }
+
+  /** One field of the clock's changes. After the last change, its value stays. */
+  private static final class ClockField {
+    private final WordReader changes = new WordReader();
+    private long value;
+
+    void readColumn(ByteReader block) {
+      value = block.readSignedVarLong();
+      changes.readColumn(block);
     }
-  }
 
-  private int readRestingOrder(int sideCode) {
-    int order = columns.readLink(sideCode);
-    if (order != KnownOrders.NONE) {
-      return order;
+    long readValue() {
+      long current = value;
+      value += changes.readWordOr(0);
+      return current;
     }
-    long id = earlierOrderIds.readId();
-    return orders.addOrder(
-        readEarlierSequence(),
-        earlierOrderIds.getFirm(),
-        id,
-        columns.readPrice(BlockColumn.EARLIER_ORDER_PRICE, sideCode),
-        columns.readValue(BlockColumn.EARLIER_ORDER_REMAINDER));
-  }
-
-  private long readEarlierSequence() {
-    return event.sequence - columns.readValue(BlockColumn.EARLIER_ORDER_AGE);
   }
 }

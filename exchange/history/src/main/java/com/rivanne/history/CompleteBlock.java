@@ -40,7 +40,7 @@ final class CompleteBlock {
   byte[] getPayload() {
     EventRows unpackedRows = rows;
     if (unpackedRows != null) {
-      payload = unpackedRows.packBlock();
+      payload = BlockPacker.packBlock(unpackedRows);
       rows = null;
     }
     return Objects.requireNonNull(payload);

@@ -76,6 +76,10 @@ final class Event {
     return SIDES[sideOrdinal];
   }
 
+  int getSideCode() {
+    return sideOrdinal;
+  }
+
   void setSide(Side side) {
     sideOrdinal = side.ordinal();
   }

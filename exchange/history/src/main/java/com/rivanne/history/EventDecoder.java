@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Iterates over the events of one block of any version. Not thread-safe. */
 final class EventDecoder {
   private final ByteReader block;
-  private final boolean packed;
+  private final int version;
   private final Event event = new Event();
   private long nextSequence;
   // Many callers read only the header.
@@ -27,10 +27,9 @@ final class EventDecoder {
 
   private EventDecoder(ByteReader payload) {
     block = payload;
-    int version = block.readByte();
-    packed = version != EventFormat.VARINT_VERSION;
-    if (packed && version != EventFormat.PACKED_VERSION) {
-      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.EXTENDED_VERSION);
+    version = block.readByte();
+    if (version < EventFormat.VARINT_VERSION || version > EventFormat.MASKED_VERSION) {
+      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.MASKED_VERSION);
     }
     nextSequence = block.readVarLong();
     event.fillCount = block.readVarLong();
@@ -42,7 +41,11 @@ final class EventDecoder {
    */
   static boolean mightUseId(byte[] payload, int firm, Predicate<ClientOrderId> condition) {
     EventDecoder decoder = new EventDecoder(payload);
-    return !decoder.packed || PackedRequestFinder.listsId(decoder.block, firm, condition);
+    return switch (decoder.version) {
+      case EventFormat.MASKED_VERSION -> BlockUnpacker.listsId(decoder.block, firm, condition);
+      case EventFormat.VARINT_VERSION -> true;
+      default -> LegacyRequestFinder.listsId(decoder.block, firm, condition);
+    };
   }
 
   /**
@@ -52,8 +55,12 @@ final class EventDecoder {
   static void visitRequests(
       ByteReader payload, int firm, Predicate<ClientOrderId> condition, Predicate<Event> visitor) {
     EventDecoder decoder = new EventDecoder(payload);
-    if (decoder.packed) {
-      PackedRequestFinder.visitRequests(
+    if (decoder.version == EventFormat.MASKED_VERSION) {
+      BlockUnpacker.visitRequests(decoder.block, decoder.nextSequence, firm, condition, visitor);
+      return;
+    }
+    if (decoder.version != EventFormat.VARINT_VERSION) {
+      LegacyRequestFinder.visitRequests(
           decoder.block, decoder.nextSequence, firm, condition, visitor);
       return;
     }
@@ -64,8 +71,8 @@ final class EventDecoder {
     }
   }
 
-  boolean isPacked() {
-    return packed;
+  int getVersion() {
+    return version;
   }
 
   /** Returns the holder that {@link #readNextEvent} overwrites. */
@@ -80,7 +87,12 @@ final class EventDecoder {
   /** Decodes the next event, or returns false at the end of the block. */
   boolean readNextEvent() {
     if (body == null) {
-      body = packed ? new BlockUnpacker(block, event) : new LegacyBlockDecoder(block, event);
+      body =
+          switch (version) {
+            case EventFormat.MASKED_VERSION -> BlockUnpacker.openBlock(block, nextSequence, event);
+            case EventFormat.VARINT_VERSION -> new LegacyBlockDecoder(block, event);
+            default -> new LegacyBlockUnpacker(block, event);
+          };
     }
     if (!body.readEvent(nextSequence)) {
       return false;

@@ -9,6 +9,8 @@ final class EventFormat {
   static final int PACKED_VERSION = 2;
   // A packed block that ends with the columns of ExtensionRows.
   static final int EXTENDED_VERSION = 3;
+  // Cluster version 5 writes these.
+  static final int MASKED_VERSION = 4;
 
   // A smaller tag is an accepted request, and starts OrderRequest.writeAttributes.
   static final int REJECTED_TAG = 0x80;

@@ -10,8 +10,8 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 
 /**
- * Packs the enums and flags of an event into its <i>kind</i>. Fields that are rarely set have the
- * high bits, so that a column of kinds is narrow.
+ * Packs the enums and flags of an event into its <i>kind</i>. In blocks of version 4, the kind of a
+ * head also has its expiry, its number of fills and the slot of its instrument.
  */
 final class EventKinds {
   /** An accepted request, or a cancellation by the venue. The action gives the event's type. */
@@ -22,7 +22,10 @@ final class EventKinds {
   static final int CONTINUATION = 3;
   static final int PADDING = 4;
   static final int GAP = 5;
-  // These two occur only in EventRows, except for AUCTION_FILL_KIND.
+  // These two occur only in version 4. The first follows a rejected cancel or replace.
+  static final int ORIGINAL_ID = 6;
+  static final int AUCTION_FILL = 7;
+  // These two occur only in LegacyEventRows.
   static final int FILL = 6;
   static final int CLOCK = 7;
 
@@ -41,11 +44,15 @@ final class EventKinds {
   private static final int EARLIER_DAY_SHIFT = 11;
   private static final int DETAIL_SHIFT = 12;
   private static final int OPTIONS_SHIFT = 20;
+  private static final int OPTIONS_MASK = 0xF;
+  private static final int EXPIRY_SHIFT = 24;
   private static final int LATE_DAY_SHIFT = 28;
+  private static final int FILL_COUNT_SHIFT = 44;
+  private static final int SLOT_SHIFT = 54;
   private static final int BYTE_MASK = 0xFF;
 
-  static final long FILL_KIND = createKind(FILL);
-  static final long AUCTION_FILL_KIND = FILL_KIND | 1;
+  /** The difference that one more fill makes to a head's kind. */
+  static final long ONE_FILL = 1L << FILL_COUNT_SHIFT;
 
   private EventKinds() {}
 
@@ -73,6 +80,69 @@ final class EventKinds {
     return kind
         | ((long) reason.getCode() << DETAIL_SHIFT)
         | (namesEarlierDay ? 1L << EARLIER_DAY_SHIFT : 0);
+  }
+
+  static long addExpiry(long kind, CancelCause cause) {
+    return kind
+        | (1L << EXPIRY_SHIFT)
+        | ((long) (cause.getCode() ^ CancelCause.UNFILLED.getCode()) << DETAIL_SHIFT);
+  }
+
+  static boolean hasExpiry(long kind) {
+    return (kind & (1L << EXPIRY_SHIFT)) != 0;
+  }
+
+  static CancelCause getExpiryCause(long kind) {
+    return CancelCause.fromCode(getDetail(kind) ^ CancelCause.UNFILLED.getCode());
+  }
+
+  static long addSlot(long kind, int slotIndex) {
+    return kind | ((long) slotIndex << SLOT_SHIFT);
+  }
+
+  static int getSlot(long kind) {
+    return (int) (kind >>> SLOT_SHIFT);
+  }
+
+  static int getFillCount(long kind) {
+    return (int) (kind >>> FILL_COUNT_SHIFT) & ((1 << (SLOT_SHIFT - FILL_COUNT_SHIFT)) - 1);
+  }
+
+  /** Returns the number of a head's sequences. */
+  static long countSequences(long kind) {
+    long followingCount = 2L * getFillCount(kind) + ((kind >>> EXPIRY_SHIFT) & 1);
+    return switch (getCategory(kind)) {
+      case CONTINUATION, ORIGINAL_ID, AUCTION_FILL -> followingCount;
+      case GAP -> EventType.GAP.getSequenceCount();
+      default -> 1 + followingCount;
+    };
+  }
+
+  /** Returns whether this is an accepted replace or a continuation. */
+  static boolean isReentry(long kind) {
+    int category = getCategory(kind);
+    return category == CONTINUATION
+        || (category == REQUEST && (kind & ACTION_MASK) == Action.REPLACE.getCode());
+  }
+
+  /** Returns whether this is a cancellation, an auction fill or {@link #isReentry}. */
+  static boolean namesOrder(long kind) {
+    return isReentry(kind)
+        || getCategory(kind) == AUCTION_FILL
+        || (getCategory(kind) == REQUEST && (kind & ACTION_MASK) == Action.CANCEL.getCode());
+  }
+
+  /** Returns whether this is a mass cancel, an auction fill, or a rejected order or replace. */
+  static boolean hasPlainTerms(long kind) {
+    long action = kind & ACTION_MASK;
+    return getCategory(kind) == REJECTED
+        ? action == Action.NEW.getCode() || action == Action.REPLACE.getCode()
+        : action == Action.MASS_CANCEL.getCode() || getCategory(kind) == AUCTION_FILL;
+  }
+
+  /** Returns 0 if {@link #canRest}, and otherwise -1. */
+  static long getImmediateMask(long kind) {
+    return -(kind & IMMEDIATE_BITS) >> (Long.SIZE - 1);
   }
 
   static int getCategory(long kind) {
@@ -116,8 +186,8 @@ final class EventKinds {
   static void loadRequest(long kind, Event event) {
     event.request.setAttributes((int) kind & ATTRIBUTES_MASK);
     event.request.setOptions(
-        (int) (kind >>> OPTIONS_SHIFT) & BYTE_MASK & ~ExtensionCodec.OPTIONS_FLAG);
-    event.lateRequestDay = (int) (kind >>> LATE_DAY_SHIFT);
+        (int) (kind >>> OPTIONS_SHIFT) & OPTIONS_MASK & ~ExtensionCodec.OPTIONS_FLAG);
+    event.lateRequestDay = (char) (kind >>> LATE_DAY_SHIFT);
   }
 
   private static int getDetail(long kind) {

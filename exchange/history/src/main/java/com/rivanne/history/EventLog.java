@@ -39,7 +39,7 @@ final class EventLog {
   // Earlier blocks are archived.
   private long firstBlockNumber;
   private long fileStartBlockNumber;
-  private boolean packing;
+  private int blockVersion = EventFormat.VARINT_VERSION;
   private long windowStartTimeUs;
   private boolean hot;
 
@@ -95,9 +95,12 @@ final class EventLog {
     return blockNumber >= getFirstCachedBlockNumber();
   }
 
-  /** Packs every block that has no event yet. Idempotent. */
-  void enablePacking() {
-    packing = true;
+  /** Writes every block that has no event yet in at least {@code version}. */
+  void raiseBlockVersion(int version) {
+    if (version <= blockVersion) {
+      return;
+    }
+    blockVersion = version;
     EventDecoder openBlock = new EventDecoder(encoder.copyBlock());
     if (!openBlock.readNextEvent()) {
       startBlock(openBlock.getNextSequence(), openBlock.getEvent().fillCount);
@@ -187,8 +190,8 @@ final class EventLog {
   }
 
   private void startBlock(long firstSequence, long fillCount) {
-    if (packing && encoder instanceof LegacyBlockEncoder) {
-      encoder = new EventRows();
+    if (encoder.getVersion() < blockVersion) {
+      encoder = BlockEncoder.createEncoder(blockVersion);
     }
     encoder.startBlock(firstSequence, fillCount);
   }

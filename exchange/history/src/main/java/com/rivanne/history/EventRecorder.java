@@ -302,9 +302,11 @@ public final class EventRecorder {
     publishEvent();
   }
 
-  /** Pads the open block if it dates from cluster version 1, whose format has no auction fill. */
+  /**
+   * Pads the open block if it dates from before cluster version 5, and so can hold no auction fill.
+   */
   public void finishLegacyBlock() {
-    if (log.getEncoder() instanceof LegacyBlockEncoder) {
+    if (log.getEncoder().getVersion() < EventFormat.MASKED_VERSION) {
       finishBlock();
     }
   }
@@ -334,7 +336,8 @@ public final class EventRecorder {
     if (cause != CancelCause.NONE && event.remainingQuantity > 0) {
       startEvent(EventType.EXPIRED);
       event.setCancelCause(cause);
-      publishEvent();
+      log.getEncoder().writeExpiry(event);
+      finishEvent(event.sequence);
     }
     if (cause != CancelCause.NONE || event.remainingQuantity == 0) {
       // Clients also cancel orders that could never rest.

@@ -4,98 +4,132 @@ import com.rivanne.history.column.IdWords;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open block, as rows of plain words. Recording an event only stores its fields, and {@link
- * BlockPacker} later packs all rows in one pass. Not thread-safe.
+ * The open block, as rows of plain words that {@link BlockPacker} later packs. A <i>head</i> is an
+ * event with the fills and the expiry that follow it. A <i>reference</i> is the resting order that
+ * a fill, a cancellation, a replace or a continuation names. Heads fill the array from its start,
+ * and references from its end. Not thread-safe.
  */
 final class EventRows implements BlockEncoder {
-  // Every row starts with its EventKinds kind. An expiry, a gap and padding have nothing else.
-  static final int KIND = 0;
-  static final int BARE_ROW_WORDS = 1;
-
-  // A clock row precedes each event whose epoch or time differs from the previous one.
-  static final int EPOCH = 1;
-  static final int TIME = 2;
-  static final int CLOCK_ROW_WORDS = 3;
-
-  // Of the request. A fill has the passive order's firm and ID, and the trade's price and quantity.
-  // A cancellation has the order's price and remaining quantity.
-  private static final int FIRM_AND_INSTRUMENT = 1;
+  // Each row states an order as its events leave it, unless its sequence is NO_SEQUENCE.
+  static final int ORDER_SEQUENCE = 0;
+  // Above the firm, a head has its instrument and a reference the fields below.
+  static final int FIRM = 1;
   static final int ID = 2;
   static final int PRICE = 3;
-  static final int QUANTITY = 4;
-  static final int NEW_ORDER_ROW_WORDS = 5;
-
-  static final int ORDER_SEQUENCE = 5;
-  static final int ORIGINAL_ID = 6;
-  static final int FILLED_QUANTITY = 7;
-  static final int CANCELLED_ORDER_COUNT = 7;
+  static final int REMAINDER = 4;
+  // What a request asked for, the count of a mass cancel, or what a reference took of its order.
+  static final int QUANTITY = 5;
+  // The last word of a head, of a fill and of any other reference.
+  static final int KIND = 6;
   static final int FILL_SEQUENCE = 6;
-  static final int PASSIVE_REMAINDER = 7;
-  static final int FULL_ROW_WORDS = 8;
-  // An auction fill is a fill row of the buyer, and then one of the seller.
-  static final int AUCTION_FILL_WORDS = 2 * FULL_ROW_WORDS;
+  static final int FILLED_QUANTITY = 6;
+  static final int ROW_WORDS = 7;
 
-  private static final int INITIAL_WORD_COUNT = 256;
+  /** The first row is a sentinel that states no order. */
+  static final int FIRST_HEAD_ROW = ROW_WORDS;
 
-  private final IdWords ids = new IdWords();
-  private final ExtensionRows extensions = new ExtensionRows();
-  private long[] words;
-  private int length;
-  private long firstSequence;
-  private long earlierFillCount;
+  static final int SIDE_SHIFT = 32;
+  static final long CANCELLATION_FLAG = 1L << 33;
+  // Of a replace, a continuation or an auction's buyer, which has no price and no remainder.
+  static final long REENTRY_FLAG = 1L << 34;
+  static final int ORDER_INDEX_SHIFT = 36;
+  static final int HEAD_SHIFT = 48;
+
+  // Each change of the epoch or time has these words.
+  static final int FIRST_HEAD = 0;
+  static final int EPOCH = 1;
+  static final int TIME = 2;
+  static final int CLOCK_WORDS = 3;
+
+  private static final long NO_SEQUENCE = Long.MIN_VALUE;
+  private static final int INITIAL_ROW_COUNT = 16;
+
+  final IdWords ids = new IdWords();
+  final ExtensionRows extensions = new ExtensionRows();
+  // The index and the amount of each fill that is less than both orders' remainders.
+  final LongArrayList shortfalls = new LongArrayList();
+  long[] words;
+  long[] clocks = new long[INITIAL_ROW_COUNT * CLOCK_WORDS];
+  int clockCount;
+  long firstSequence;
+  long earlierFillCount;
+
+  // The offsets of the last rows.
+  private int headRow;
+  private int referenceRow;
+  private int headCount;
+  private long headSequence;
   private long epoch;
   private long timeUs;
   // The last result of copyBlock, which several readers may want before the next event.
   private byte @Nullable [] packedBlock;
-  private int packedLength;
+  private int packedRevision;
 
   EventRows() {
-    this(INITIAL_WORD_COUNT);
+    this(INITIAL_ROW_COUNT);
   }
 
-  private EventRows(int wordCount) {
-    words = new long[wordCount];
+  private EventRows(int rowCount) {
+    words = new long[rowCount * ROW_WORDS];
+    words[ORDER_SEQUENCE] = NO_SEQUENCE;
   }
 
   /** Returns empty rows with room for a slightly larger block. */
   EventRows createSuccessor() {
-    return new EventRows(length + length / 16 + INITIAL_WORD_COUNT);
+    int rowCount = headCount + getReferenceCount();
+    return new EventRows(rowCount + rowCount / 16 + INITIAL_ROW_COUNT);
+  }
+
+  int getHeadCount() {
+    return headCount;
+  }
+
+  int getReferenceCount() {
+    return (words.length - referenceRow) / ROW_WORDS;
+  }
+
+  @Override
+  public int getVersion() {
+    return EventFormat.MASKED_VERSION;
   }
 
   @Override
   public void startBlock(long sequence, long fillCount) {
     firstSequence = sequence;
     earlierFillCount = fillCount;
-    length = 0;
+    headRow = 0;
+    referenceRow = words.length;
+    headCount = 0;
+    clockCount = 0;
     epoch = 0;
     timeUs = 0;
     packedBlock = null;
     ids.clear();
     extensions.clear();
+    shortfalls.clear();
   }
 
   @Override
   public byte[] copyBlock() {
-    if (packedBlock == null || packedLength != length) {
-      packedBlock = packBlock();
-      packedLength = length;
+    // Every event raises it: an expiry adds no row, but is the last event of its head.
+    int revision =
+        2 * (headCount + getReferenceCount())
+            + (EventKinds.hasExpiry(words[headRow + KIND]) ? 1 : 0);
+    if (packedBlock == null || packedRevision != revision) {
+      packedBlock = BlockPacker.packBlock(this);
+      packedRevision = revision;
     }
     return packedBlock;
   }
 
-  /** Changes nothing, so any threads may call it on a complete block. */
-  byte[] packBlock() {
-    return BlockPacker.packBlock(this, firstSequence, earlierFillCount);
-  }
-
-  /** Tests every offset as if a row started there, which needs no branch on the kinds. */
   @Override
   public boolean mightHaveRequest(int firm, ClientOrderId id) {
-    for (int row = 0; row + ID < length; row++) {
-      if (getFirm(row) == firm && ids.isWordOf(words[row + ID], id)) {
+    for (int row = FIRST_HEAD_ROW; row <= headRow; row += ROW_WORDS) {
+      if ((int) words[row + FIRM] == firm && ids.isWordOf(words[row + ID], id)) {
         return true;
       }
     }
@@ -104,157 +138,176 @@ final class EventRows implements BlockEncoder {
 
   @Override
   public void writeEvent(Event event) {
-    EventType type = event.getType();
-    if (type == EventType.FILL) {
-      writeFill(event);
-    } else if (type == EventType.ACCEPTED) {
-      writeAccepted(event);
-    } else {
-      startRow(event);
-      writeOtherEvent(type, event);
+    switch (event.getType()) {
+      case ACCEPTED -> writeAccepted(event);
+      case FILL -> writeFill(event);
+      case AUCTION_FILL -> writeAuctionFill(event);
+      case EXPIRED -> writeExpiry(event);
+      case CANCELLED -> {
+        long kind = EventKinds.createKind(EventKinds.REQUEST, event);
+        writeOrderChange(
+            EventKinds.addCancelCause(kind, event.getCancelCause()), CANCELLATION_FLAG, event);
+      }
+      case REPLACED ->
+          writeOrderChange(EventKinds.createKind(EventKinds.REQUEST, event), REENTRY_FLAG, event);
+      case CONTINUATION ->
+          writeOrderChange(
+              EventKinds.createKind(EventKinds.CONTINUATION, event), REENTRY_FLAG, event);
+      case REJECTED -> writeRejection(event);
+      case MASS_CANCELLED -> {
+        writeRequest(EventKinds.createKind(EventKinds.REQUEST, event), event);
+        words[headRow + QUANTITY] = event.cancelledOrderCount;
+      }
+      case PADDING -> addHead(EventKinds.createKind(EventKinds.PADDING), 0, IdWords.EMPTY, event);
+      case GAP -> addHead(EventKinds.createKind(EventKinds.GAP), 0, IdWords.EMPTY, event);
     }
   }
 
   @Override
   public void writeAccepted(Event event) {
-    startRow(event);
-    writeRequest(EventKinds.createKind(EventKinds.REQUEST, event), event.request);
-    length += NEW_ORDER_ROW_WORDS;
+    writeRequest(EventKinds.createKind(EventKinds.REQUEST, event), event);
+    setEnteringOrder(event);
   }
 
   @Override
   public void writeFill(Event event) {
-    ensureRowCapacity();
+    long passiveRemainder = event.passiveRemainingQuantity;
+    if (Math.min(event.remainingQuantity, passiveRemainder) != 0) {
+      shortfalls.addLong(getReferenceCount());
+      shortfalls.addLong(Math.min(event.remainingQuantity, passiveRemainder));
+    }
+    long id = ids.storeId(event.passiveClientOrderId);
+    long side = (event.getSideCode() ^ 1L) << SIDE_SHIFT;
+    int row = addReference(side, event.passiveFirm, event.passiveOrderSequence, id);
     long[] target = words;
-    int row = length;
-    target[row + KIND] = EventKinds.FILL_KIND;
-    target[row + FIRM_AND_INSTRUMENT] = event.passiveFirm;
-    target[row + ID] = ids.storeId(event.passiveClientOrderId);
     target[row + PRICE] = event.fillPrice;
+    target[row + REMAINDER] = passiveRemainder;
     target[row + QUANTITY] = event.fillQuantity;
-    target[row + ORDER_SEQUENCE] = event.passiveOrderSequence;
     target[row + FILL_SEQUENCE] = event.fillSequence;
-    target[row + PASSIVE_REMAINDER] = event.passiveRemainingQuantity;
-    length = row + FULL_ROW_WORDS;
+    target[headRow + REMAINDER] = event.remainingQuantity;
+    target[headRow + KIND] += EventKinds.ONE_FILL;
   }
 
-  /** Returns the offset after the last row. */
-  int getLength() {
-    return length;
+  @Override
+  public void writeExpiry(Event event) {
+    words[headRow + KIND] = EventKinds.addExpiry(words[headRow + KIND], event.getCancelCause());
   }
 
-  IdWords getIds() {
-    return ids;
+  private void setEnteringOrder(Event event) {
+    words[headRow + ORDER_SEQUENCE] = event.orderSequence;
+    words[headRow + REMAINDER] = event.remainingQuantity;
   }
 
-  ExtensionRows getExtensions() {
-    return extensions;
-  }
-
-  long getWord(int row, int field) {
-    return words[row + field];
-  }
-
-  int getFirm(int row) {
-    return (int) words[row + FIRM_AND_INSTRUMENT];
-  }
-
-  int getInstrumentId(int row) {
-    return (int) (words[row + FIRM_AND_INSTRUMENT] >>> Integer.SIZE);
-  }
-
-  private void ensureRowCapacity() {
-    if (length + CLOCK_ROW_WORDS + FULL_ROW_WORDS > words.length) {
-      words = Arrays.copyOf(words, 2 * words.length);
+  private void writeOrderChange(long kind, long flag, Event event) {
+    OrderRequest request = event.request;
+    writeRequest(EventKinds.addOrderSide(kind, event.getSide()), event);
+    if (flag == REENTRY_FLAG) {
+      setEnteringOrder(event);
     }
+    long id = ids.storeId(request.getOriginalClientOrderId());
+    long flags = flag | ((long) event.getSideCode() << SIDE_SHIFT);
+    int row = addReference(flags, request.getFirm(), event.orderSequence, id);
+    long[] target = words;
+    target[row + PRICE] = event.orderPrice;
+    target[row + REMAINDER] = 0;
+    target[row + QUANTITY] = event.remainingQuantity;
+    target[row + FILLED_QUANTITY] = event.filledQuantity;
   }
 
-  private void startRow(Event event) {
-    ensureRowCapacity();
-    if (event.timeUs != timeUs || event.epoch != epoch) {
-      writeClock(event);
-    }
-  }
-
-  private void writeClock(Event event) {
-    epoch = event.epoch;
-    timeUs = event.timeUs;
-    words[length + KIND] = EventKinds.createKind(EventKinds.CLOCK);
-    words[length + EPOCH] = epoch;
-    words[length + TIME] = timeUs;
-    length += CLOCK_ROW_WORDS;
-  }
-
-  private void writeOtherEvent(EventType type, Event event) {
-    switch (type) {
-      case CANCELLED -> {
-        long kind = EventKinds.createKind(EventKinds.REQUEST, event);
-        int row = writeOrderRow(EventKinds.addCancelCause(kind, event.getCancelCause()), event);
-        words[row + PRICE] = event.orderPrice;
-        words[row + QUANTITY] = event.remainingQuantity;
-      }
-      case REPLACED -> writeOrderRow(EventKinds.createKind(EventKinds.REQUEST, event), event);
-      case CONTINUATION ->
-          writeOrderRow(EventKinds.createKind(EventKinds.CONTINUATION, event), event);
-      case REJECTED -> {
-        long kind = EventKinds.createKind(EventKinds.REJECTED, event);
-        writeFullRow(
-            EventKinds.addRejection(kind, event.getReason(), event.namesEarlierDay()), event);
-      }
-      case MASS_CANCELLED -> {
-        int row = writeFullRow(EventKinds.createKind(EventKinds.REQUEST, event), event);
-        words[row + CANCELLED_ORDER_COUNT] = event.cancelledOrderCount;
-      }
-      case AUCTION_FILL -> writeAuctionFill(event);
-      case EXPIRED ->
-          words[length++] =
-              EventKinds.addCancelCause(
-                  EventKinds.createKind(EventKinds.EXPIRED), event.getCancelCause());
-      case PADDING -> words[length++] = EventKinds.createKind(EventKinds.PADDING);
-      case GAP -> words[length++] = EventKinds.createKind(EventKinds.GAP);
-      case ACCEPTED, FILL -> throw new IllegalArgumentException("type is " + type);
-    }
-  }
-
+  /** The head has no ID, and the buyer's remainder as its quantity. It names the buyer first. */
   private void writeAuctionFill(Event event) {
-    int row = length;
-    words[row + KIND] = EventKinds.AUCTION_FILL_KIND;
-    words[row + FIRM_AND_INSTRUMENT] =
-        ((long) event.request.getInstrumentId() << Integer.SIZE) | event.request.getFirm();
-    words[row + ID] = ids.storeId(event.request.getClientOrderId());
-    words[row + ORDER_SEQUENCE] = event.orderSequence;
-    words[row + PASSIVE_REMAINDER] = event.remainingQuantity;
-    length = row + FULL_ROW_WORDS;
+    OrderRequest buyer = event.request;
+    addHead(EventKinds.createKind(EventKinds.AUCTION_FILL), packFirm(buyer), IdWords.EMPTY, event);
+    words[headRow + PRICE] = 0;
+    words[headRow + QUANTITY] = event.remainingQuantity + event.fillQuantity;
+    long id = ids.storeId(buyer.getClientOrderId());
+    int row = addReference(REENTRY_FLAG, buyer.getFirm(), event.orderSequence, id);
+    words[row + FILLED_QUANTITY] = 0;
     writeFill(event);
   }
 
-  private int writeOrderRow(long kind, Event event) {
-    int row = writeFullRow(EventKinds.addOrderSide(kind, event.getSide()), event);
-    words[row + ORDER_SEQUENCE] = event.orderSequence;
-    words[row + FILLED_QUANTITY] = event.filledQuantity;
-    return row;
+  /** The original ID gets a head of its own, since lookups scan only the IDs of heads. */
+  private void writeRejection(Event event) {
+    long kind = EventKinds.createKind(EventKinds.REJECTED, event);
+    writeRequest(EventKinds.addRejection(kind, event.getReason(), event.namesEarlierDay()), event);
+    OrderRequest request = event.request;
+    if (request.hasOriginalId()) {
+      long id = ids.storeId(request.getOriginalClientOrderId());
+      addHead(EventKinds.createKind(EventKinds.ORIGINAL_ID), packFirm(request), id, event);
+    }
   }
 
-  private int writeFullRow(long kind, Event event) {
-    int row = length;
-    writeRequest(kind, event.request);
-    words[row + ORIGINAL_ID] = ids.storeId(event.request.getOriginalClientOrderId());
-    length = row + FULL_ROW_WORDS;
-    return row;
-  }
-
-  private void writeRequest(long kind, OrderRequest request) {
-    long[] target = words;
-    int row = length;
-    target[row + KIND] = kind;
-    target[row + FIRM_AND_INSTRUMENT] =
-        ((long) request.getInstrumentId() << Integer.SIZE)
-            | Integer.toUnsignedLong(request.getFirm());
-    target[row + ID] = ids.storeId(request.getClientOrderId());
-    target[row + PRICE] = request.getPrice();
-    target[row + QUANTITY] = request.getQuantity();
+  private void writeRequest(long kind, Event event) {
+    OrderRequest request = event.request;
+    addHead(kind, packFirm(request), ids.storeId(request.getClientOrderId()), event);
+    words[headRow + PRICE] = request.getPrice();
+    words[headRow + QUANTITY] = request.getQuantity();
     if (request.hasExtension()) {
       extensions.addExtension(request);
     }
+  }
+
+  private static long packFirm(OrderRequest request) {
+    return ((long) request.getInstrumentId() << Integer.SIZE)
+        | Integer.toUnsignedLong(request.getFirm());
+  }
+
+  private void addHead(long kind, long firmAndInstrument, long id, Event event) {
+    if (event.timeUs != timeUs || event.epoch != epoch) {
+      addClock(event);
+    }
+    ensureRowCapacity();
+    headCount++;
+    headSequence = event.sequence;
+    int row = headRow + ROW_WORDS;
+    headRow = row;
+    long[] target = words;
+    target[row + ORDER_SEQUENCE] = NO_SEQUENCE;
+    target[row + KIND] = kind;
+    target[row + FIRM] = firmAndInstrument;
+    target[row + ID] = id;
+  }
+
+  private int addReference(long flags, int firm, long orderSequence, long id) {
+    ensureRowCapacity();
+    int row = referenceRow - ROW_WORDS;
+    referenceRow = row;
+    long orderIndex = OrderIndexes.computeIndex(orderSequence, firstSequence, headSequence);
+    long[] target = words;
+    target[row + ORDER_SEQUENCE] = orderSequence;
+    target[row + FIRM] =
+        ((headCount - 1L) << HEAD_SHIFT)
+            | (orderIndex << ORDER_INDEX_SHIFT)
+            | flags
+            | Integer.toUnsignedLong(firm);
+    target[row + ID] = id;
+    return row;
+  }
+
+  private void ensureRowCapacity() {
+    if (headRow + ROW_WORDS == referenceRow) {
+      growWords();
+    }
+  }
+
+  private void growWords() {
+    int oldLength = words.length;
+    int addedCount = oldLength / ROW_WORDS / 2 * ROW_WORDS;
+    words = Arrays.copyOf(words, oldLength + addedCount);
+    System.arraycopy(
+        words, referenceRow, words, referenceRow + addedCount, oldLength - referenceRow);
+    referenceRow += addedCount;
+  }
+
+  private void addClock(Event event) {
+    epoch = event.epoch;
+    timeUs = event.timeUs;
+    int row = clockCount++ * CLOCK_WORDS;
+    if (row == clocks.length) {
+      clocks = Arrays.copyOf(clocks, 2 * row);
+    }
+    clocks[row + FIRST_HEAD] = headCount;
+    clocks[row + EPOCH] = epoch;
+    clocks[row + TIME] = timeUs;
   }
 }

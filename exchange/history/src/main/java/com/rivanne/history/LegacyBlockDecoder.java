@@ -14,7 +14,7 @@ import com.rivanne.protocol.Side;
 final class LegacyBlockDecoder implements EventDecoder.Body {
   private final ByteReader block;
   private final Event event;
-  private final InstrumentSlots slots = new InstrumentSlots();
+  private final LegacyInstrumentSlots slots = new LegacyInstrumentSlots();
 
   /** {@code block} is positioned after its header. */
   LegacyBlockDecoder(ByteReader block, Event event) {

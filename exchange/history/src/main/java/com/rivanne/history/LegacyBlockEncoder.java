@@ -14,7 +14,7 @@ final class LegacyBlockEncoder implements BlockEncoder {
   private static final int NO_SLOT = -1;
 
   private final ByteWriter block = new ByteWriter();
-  private final InstrumentSlots slots = new InstrumentSlots();
+  private final LegacyInstrumentSlots slots = new LegacyInstrumentSlots();
   private final Int2IntHashMap slotIndexByInstrument = new Int2IntHashMap(NO_SLOT);
   private long epoch;
   private long timeUs;
@@ -22,6 +22,11 @@ final class LegacyBlockEncoder implements BlockEncoder {
   @Override
   public byte[] copyBlock() {
     return block.toByteArray();
+  }
+
+  @Override
+  public int getVersion() {
+    return EventFormat.VARINT_VERSION;
   }
 
   @Override

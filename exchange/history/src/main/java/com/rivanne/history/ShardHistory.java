@@ -146,7 +146,7 @@ public final class ShardHistory {
 
   /** Starts to record as cluster version 2 does. Idempotent. */
   public void enableVersion2() {
-    log.enablePacking();
+    log.raiseBlockVersion(EventFormat.PACKED_VERSION);
     if (!days.isIdReuseEnabled()) {
       days.enableIdReuse();
       keys.getRisingIds().enableOmission();
@@ -157,6 +157,11 @@ public final class ShardHistory {
   /** Starts to follow the rules of cluster version 4, which no snapshot records. Idempotent. */
   public void enableVersion4() {
     duplicates.enableSendDayCheck();
+  }
+
+  /** Starts to write the blocks of cluster version 5, which no snapshot records. Idempotent. */
+  public void enableVersion5() {
+    log.raiseBlockVersion(EventFormat.MASKED_VERSION);
   }
 
   /** Gives the index its secret, unless it has one. Cluster version 4. */
@@ -293,7 +298,7 @@ public final class ShardHistory {
     keys.getRisingIds().restoreState(state, hasVersion2, packed);
     if (hasVersion2) {
       keys.getIndex().enableOmission();
-      log.enablePacking();
+      log.raiseBlockVersion(EventFormat.PACKED_VERSION);
     }
     keys.getIndex().restoreState(state, packed);
   }

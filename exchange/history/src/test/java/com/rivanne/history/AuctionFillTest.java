@@ -32,12 +32,13 @@ class AuctionFillTest {
   private long buyerId;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shouldReadTheSameReportsAndFillsAfterARestore(boolean hasLegacyBlock) {
-    replica = new TestReplica(HistoryConfig.SMALL, 1, hasLegacyBlock);
+  @ValueSource(ints = {1, 4, 5})
+  void shouldReadTheSameReportsAndFillsAfterARestore(int firstClusterVersion) {
+    replica = new TestReplica(HistoryConfig.SMALL, 1, firstClusterVersion);
     replica.history.setLiveSink(liveSink);
     acceptOrder(9, "first", Side.BUY, 1, 1);
     replica.history.enableVersion2();
+    replica.history.enableVersion5();
     replica.history.getRecorder().finishLegacyBlock();
     long earlyBuyerId = acceptOrder(8, "early-buy", Side.BUY, 100, 1);
     long earlySellerId = acceptOrder(8, "early-sell", Side.SELL, 90, 1);

@@ -17,30 +17,36 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.Provide;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
 /** Compares packed blocks of the default size with blocks of version 1. */
-@PropertyDefaults(tries = 10, shrinking = ShrinkingMode.OFF)
+@PropertyDefaults(tries = 24, shrinking = ShrinkingMode.OFF)
 class PackedBlockTest {
   private static final int STEP_COUNT = 3000;
   private static final long TIME_US = 1_800_000_000_000_000L;
 
   @Property(seed = "1")
-  void shouldDecodeToTheEventsOfVersion1(@ForAll long seed) {
+  void shouldDecodeToTheEventsOfVersion1(
+      @ForAll long seed, @ForAll("clusterVersions") int version) {
     HistoryModel model = new HistoryModel(seed, STEP_COUNT);
 
-    List<byte[]> packedBlocks = recordBlocks(model, 2);
+    List<byte[]> packedBlocks = recordBlocks(model, version);
 
-    assertThat(packedBlocks).hasSizeGreaterThan(2).allMatch(block -> block[0] == 2);
+    assertThat(packedBlocks)
+        .hasSizeGreaterThan(2)
+        .allMatch(block -> block[0] == (version == 2 ? 2 : 4));
     assertThat(formatEvents(packedBlocks)).isEqualTo(formatEvents(recordBlocks(model, 1)));
   }
 
   @Property(seed = "4")
-  void shouldKeepEachRequestsExtension(@ForAll long seed) {
+  void shouldKeepEachRequestsExtension(@ForAll long seed, @ForAll("clusterVersions") int version) {
     HistoryModel model = new HistoryModel(seed, STEP_COUNT);
     SplittableRandom random = new SplittableRandom(seed);
     List<String> recordedRequests = new ArrayList<>();
@@ -54,9 +60,9 @@ class PackedBlockTest {
       }
     }
 
-    List<byte[]> blocks = recordBlocks(model, 2);
+    List<byte[]> blocks = recordBlocks(model, version);
 
-    assertThat(blocks.getFirst()[0]).isEqualTo((byte) EventFormat.EXTENDED_VERSION);
+    assertThat(blocks.getFirst()[0]).isEqualTo((byte) (version == 2 ? 3 : 4));
     assertThat(formatEvents(blocks)).isEqualTo(formatEvents(recordBlocks(model, 1)));
     List<String> decodedRequests = new ArrayList<>();
     for (byte[] block : blocks) {
@@ -88,7 +94,7 @@ class PackedBlockTest {
 
   @Property(seed = "5")
   void shouldPackTheSameBytesOnAnyThreads(@ForAll long seed) {
-    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), 2)) {
+    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), 5)) {
       var rows = (EventRows) BlockEncoder.resumeBlock(block, Long.MAX_VALUE);
       List<byte[]> payloads = CompleteBlock.viewPayloads(List.of(new CompleteBlock(rows)));
 
@@ -103,8 +109,8 @@ class PackedBlockTest {
   }
 
   @Property(seed = "2")
-  void shouldListEveryUsedIdAndNoOther(@ForAll long seed) {
-    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), 2)) {
+  void shouldListEveryUsedIdAndNoOther(@ForAll long seed, @ForAll("clusterVersions") int version) {
+    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), version)) {
       EventDecoder decoder = new EventDecoder(block);
       while (decoder.readNextEvent()) {
         OrderRequest request = decoder.getEvent().request;
@@ -120,8 +126,9 @@ class PackedBlockTest {
   }
 
   @Property(seed = "3")
-  void shouldFindEachRequestAsItIsDecoded(@ForAll long seed) {
-    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), 2)) {
+  void shouldFindEachRequestAsItIsDecoded(
+      @ForAll long seed, @ForAll("clusterVersions") int version) {
+    for (byte[] block : recordBlocks(new HistoryModel(seed, STEP_COUNT), version)) {
       EventDecoder decoder = new EventDecoder(block);
       Map<Integer, List<String>> requestsByFirm = new HashMap<>();
       while (decoder.readNextEvent()) {
@@ -143,7 +150,7 @@ class PackedBlockTest {
 
   @Test
   void shouldCompleteARestoredBlockOfVersion1AndPackTheNext() {
-    TestReplica replica = new TestReplica(HistoryConfig.DEFAULT, 1, /* version1= */ true);
+    TestReplica replica = new TestReplica(HistoryConfig.DEFAULT, 1, /* clusterVersion= */ 1);
     HistoryModel model = new HistoryModel(1, 1300);
     model.steps.subList(0, 100).forEach(step -> step.applyTo(replica));
     long lastUntimedSequence = replica.history.getLastSequence();
@@ -170,6 +177,11 @@ class PackedBlockTest {
     }
   }
 
+  @Provide
+  Arbitrary<Integer> clusterVersions() {
+    return Arbitraries.of(2, 5);
+  }
+
   private static List<String> findRequests(
       byte[] block, int firm, Predicate<ClientOrderId> condition) {
     List<String> requests = new ArrayList<>();
@@ -189,7 +201,7 @@ class PackedBlockTest {
   }
 
   private static List<byte[]> recordBlocks(HistoryModel model, int clusterVersion) {
-    TestReplica replica = new TestReplica(HistoryConfig.DEFAULT, 1, clusterVersion == 1);
+    TestReplica replica = new TestReplica(HistoryConfig.DEFAULT, 1, clusterVersion);
     model.steps.forEach(step -> step.applyTo(replica));
     return readBlocks(replica);
   }

@@ -76,11 +76,13 @@ class ShardHistoryModelTest {
     int cachedBlockCount = new SplittableRandom(seed).nextInt(2, 100);
     HistoryConfig config =
         new HistoryConfig(HistoryConfig.SMALL.layout(), 2, cachedBlockCount, 6, 2, 8, 8, 200);
-    TestReplica follower = new TestReplica(config, seed, /* version1= */ true);
+    TestReplica follower = new TestReplica(config, seed, /* clusterVersion= */ 1);
 
     for (int index = 0; index < STEP_COUNT; index++) {
       if (index == VERSION_1_STEP_COUNT) {
         follower.history.enableVersion2();
+      } else if (index == 2 * VERSION_1_STEP_COUNT) {
+        follower.history.enableVersion5();
       }
       follower.history.setEpoch(model.steps.get(index).epoch());
       model.steps.get(index).calls().forEach(call -> call.accept(follower.history));
@@ -160,7 +162,7 @@ class ShardHistoryModelTest {
 
   private static TestReplica applyWithFaults(HistoryModel model, long seed) {
     RandomGenerator random = new SplittableRandom(seed);
-    TestReplica replica = new TestReplica(HistoryConfig.SMALL, seed, /* version1= */ true);
+    TestReplica replica = new TestReplica(HistoryConfig.SMALL, seed, /* clusterVersion= */ 1);
     int[] snapshotIndex = {0};
     int taskRate = random.nextInt(1, 6);
     int index = 0;
@@ -169,6 +171,9 @@ class ShardHistoryModelTest {
       TestReplica.prefetchRequests(replica.history, model.steps.get(laterIndex).request());
       if (index == VERSION_1_STEP_COUNT) {
         replica.history.enableVersion2();
+      }
+      if (index >= 2 * VERSION_1_STEP_COUNT) {
+        replica.history.enableVersion5();
       }
       model.steps.get(index).applyTo(replica);
       replica.history.getRequests().finishRequest(model.steps.get(index).request());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replicationtestkit.FollowerReplica;
@@ -40,7 +41,7 @@ final class TestReplica extends FollowerReplica {
   int suspensionCount;
 
   private final HistoryConfig config;
-  private final boolean version1;
+  private final int clusterVersion;
   // Outlives each restore, as it does when a running node installs a snapshot.
   private final RetryCache retryCache;
   private final RandomGenerator random;
@@ -52,12 +53,12 @@ final class TestReplica extends FollowerReplica {
   private boolean resumed;
 
   TestReplica(HistoryConfig config, long seed) {
-    this(config, seed, /* version1= */ false);
+    this(config, seed, ClusterVersions.LATEST);
   }
 
-  TestReplica(HistoryConfig config, long seed, boolean version1) {
+  TestReplica(HistoryConfig config, long seed, int clusterVersion) {
     super(SHARD);
-    this.version1 = version1;
+    this.clusterVersion = clusterVersion;
     this.config = config;
     retryCache = new RetryCache(config.retryCacheCapacity());
     disk = new MemoryDisk(seed);
@@ -171,8 +172,11 @@ final class TestReplica extends FollowerReplica {
         ShardHistory.restore(
             this, queues.getFirst()::add, retryCache, getDirectory(), config, state);
     history.start();
-    if (state == null && !version1) {
+    if (state == null && clusterVersion >= ClusterVersions.V2) {
       history.enableVersion2();
+    }
+    if (clusterVersion >= ClusterVersions.V5) {
+      history.enableVersion5();
     }
   }
 

@@ -57,6 +57,9 @@ final class ShardComponents {
     if (rules.hasVersion4Rules()) {
       history.enableVersion4();
     }
+    if (!rules.hasLegacyAdmission()) {
+      history.enableVersion5();
+    }
   }
 
   /** Applies the entry after which {@code clusterVersion} holds, unless a higher one does. */

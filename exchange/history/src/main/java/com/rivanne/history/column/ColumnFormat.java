@@ -1,5 +1,7 @@
 package com.rivanne.history.column;
 
+import java.math.BigInteger;
+
 /**
  * The constants of a packed column, which is a patched frame of reference:
  *
@@ -16,6 +18,13 @@ package com.rivanne.history.column;
 final class ColumnFormat {
   /** Both a cent and a round lot. */
   static final long SCALE = 100;
+
+  // SCALE is an odd number times a power of two. The odd number has an inverse modulo 2^64.
+  static final int SCALE_SHIFT = Long.numberOfTrailingZeros(SCALE);
+  static final long SCALE_INVERSE =
+      BigInteger.valueOf(SCALE >> SCALE_SHIFT)
+          .modInverse(BigInteger.ONE.shiftLeft(Long.SIZE))
+          .longValue();
 
   static final int SCALED_FLAG = 0x80;
 

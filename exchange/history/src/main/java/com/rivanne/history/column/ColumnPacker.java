@@ -2,7 +2,6 @@ package com.rivanne.history.column;
 
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
-import java.math.BigInteger;
 import java.util.Arrays;
 
 /**
@@ -20,12 +19,6 @@ public final class ColumnPacker {
   // Half a group of such values is less than a word.
   private static final int MAX_NARROW_WIDTH = 15;
 
-  // SCALE is an odd number times a power of two. The odd number has an inverse modulo 2^64.
-  private static final int SCALE_SHIFT = Long.numberOfTrailingZeros(ColumnFormat.SCALE);
-  private static final long SCALE_INVERSE =
-      BigInteger.valueOf(ColumnFormat.SCALE >> SCALE_SHIFT)
-          .modInverse(BigInteger.ONE.shiftLeft(Long.SIZE))
-          .longValue();
   private static final int MAX_QUOTIENT_WIDTH = getWidth(Long.MAX_VALUE / ColumnFormat.SCALE);
 
   private final int[] sampleCountByWidth = new int[Long.SIZE + 1];
@@ -127,7 +120,9 @@ public final class ColumnPacker {
     quotients.count = count;
     long usedBits = 0;
     for (int index = 0; index < count; index++) {
-      long quotient = Long.rotateRight((values[index] - minimum) * SCALE_INVERSE, SCALE_SHIFT);
+      long quotient =
+          Long.rotateRight(
+              (values[index] - minimum) * ColumnFormat.SCALE_INVERSE, ColumnFormat.SCALE_SHIFT);
       target[index] = quotient;
       usedBits |= quotient;
     }

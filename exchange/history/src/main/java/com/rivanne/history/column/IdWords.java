@@ -58,6 +58,11 @@ public final class IdWords {
     return first == second || ((first & second) < 0 && findMismatch(first, second) < 0);
   }
 
+  /** Returns 0 if {@code word}, which may be any ID's, has the text of {@code textWord}. */
+  public long compareText(long textWord, long word) {
+    return word < 0 && findMismatch(textWord, word) < 0 ? 0 : 1;
+  }
+
   /** Returns the length of a text or empty ID. */
   static int getLength(long word) {
     return (int) -word & ((1 << LENGTH_BITS) - 1);

@@ -27,7 +27,15 @@ public record HistoryLayout(
     int maxLevel,
     int filterBitsPerId,
     long hashSeed) {
+  /** The fields of a block's words are sized for this. */
+  public static final int MAX_SEQUENCES_PER_BLOCK_LOG2 = 10;
+
   public HistoryLayout {
+    if (sequencesPerBlockLog2 > MAX_SEQUENCES_PER_BLOCK_LOG2) {
+      throw new IllegalArgumentException(
+          "sequencesPerBlockLog2 %d exceeds %d"
+              .formatted(sequencesPerBlockLog2, MAX_SEQUENCES_PER_BLOCK_LOG2));
+    }
     if (sequencesPerBlockLog2 < 1 || mergeFanInLog2 < 1 || filterBitsPerId < 1) {
       throw new IllegalArgumentException(
           "sequencesPerBlockLog2 %d, mergeFanInLog2 %d and filterBitsPerId %d must be positive"

@@ -7,7 +7,7 @@ import java.util.Objects;
  * The instruments of one block in order of first use, each with the values that its next event is
  * encoded against. The accessors apply to the slot that was last selected or added.
  */
-final class InstrumentSlots {
+final class LegacyInstrumentSlots {
   private static final int INSTRUMENT_ID = 0;
   private static final int LAST_PRICE = 1;
   private static final int LAST_FILL_SEQUENCE = 2;
@@ -36,7 +36,7 @@ final class InstrumentSlots {
     setLastPrice(0);
     setLastFillSequence(0);
     Arrays.fill(
-        words, selectedOffset + LAST_PASSIVE, selectedOffset + SLOT_WORDS, KnownOrders.NONE);
+        words, selectedOffset + LAST_PASSIVE, selectedOffset + SLOT_WORDS, LegacyKnownOrders.NONE);
   }
 
   void clear() {
@@ -59,7 +59,7 @@ final class InstrumentSlots {
     return words[selectedOffset + LAST_FILL_SEQUENCE];
   }
 
-  /** Returns the {@link KnownOrders} index of the side's last passive order. */
+  /** Returns the {@link LegacyKnownOrders} index of the side's last passive order. */
   int getLastPassive(int sideCode) {
     return (int) words[selectedOffset + LAST_PASSIVE + sideCode];
   }

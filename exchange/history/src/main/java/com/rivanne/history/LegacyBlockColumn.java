@@ -1,8 +1,8 @@
 package com.rivanne.history;
 
 /** The columns of a packed block, in stored order. docs/history.md describes the format. */
-enum BlockColumn {
-  /** One for each event but the fill of an entering order. */
+enum LegacyBlockColumn {
+  /** One for each event but a fill. */
   KIND,
   /** For each change of the clock, the kinds since the previous change. */
   CLOCK_GAP,
@@ -21,7 +21,7 @@ enum BlockColumn {
   QUANTITY,
   /** The fills that follow an order, a replace or a continuation. */
   FILL_COUNT,
-  /** The {@link KnownOrders} link of each fill, cancellation and replace. */
+  /** The {@link LegacyKnownOrders} link of each fill, cancellation and replace. */
   ORDER_LINK,
   /** For an order that is not linked, the sequences since its acceptance. */
   EARLIER_ORDER_AGE,

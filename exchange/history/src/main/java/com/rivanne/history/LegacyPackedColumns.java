@@ -5,18 +5,18 @@ import com.rivanne.history.column.ColumnReader;
 import com.rivanne.protocol.OrderRequest;
 
 /**
- * Reads the {@linkplain BlockColumn columns} of a packed block, and decodes the values that are
- * relative to an instrument's slot. Not thread-safe.
+ * Reads the {@linkplain LegacyBlockColumn columns} of a packed block, and decodes the values that
+ * are relative to an instrument's slot. Not thread-safe.
  */
-final class PackedColumns {
-  private static final int COLUMN_COUNT = BlockColumn.values().length;
+final class LegacyPackedColumns {
+  private static final int COLUMN_COUNT = LegacyBlockColumn.values().length;
 
   private final ColumnReader[] columns = new ColumnReader[COLUMN_COUNT];
   private final ExtensionReader extensions = new ExtensionReader();
-  private final InstrumentSlots slots;
-  private final KnownOrders orders;
+  private final LegacyInstrumentSlots slots;
+  private final LegacyKnownOrders orders;
 
-  PackedColumns(InstrumentSlots slots, KnownOrders orders) {
+  LegacyPackedColumns(LegacyInstrumentSlots slots, LegacyKnownOrders orders) {
     this.slots = slots;
     this.orders = orders;
   }
@@ -34,32 +34,32 @@ final class PackedColumns {
     extensions.readExtensionAt(index, request);
   }
 
-  boolean hasValue(BlockColumn column) {
+  boolean hasValue(LegacyBlockColumn column) {
     return columns[column.ordinal()].hasValue();
   }
 
-  long readValue(BlockColumn column) {
+  long readValue(LegacyBlockColumn column) {
     return columns[column.ordinal()].readValue();
   }
 
-  long readValueAt(BlockColumn column, int index) {
+  long readValueAt(LegacyBlockColumn column, int index) {
     return columns[column.ordinal()].readValueAt(index);
   }
 
   /** Selects the slot of the next request's instrument. */
   void readInstrument() {
-    int slotIndex = (int) readValue(BlockColumn.INSTRUMENT_SLOT);
+    int slotIndex = (int) readValue(LegacyBlockColumn.INSTRUMENT_SLOT);
     if (slotIndex == slots.getUsedCount()) {
-      slots.addSlot((int) readValue(BlockColumn.INSTRUMENT_ID));
+      slots.addSlot((int) readValue(LegacyBlockColumn.INSTRUMENT_ID));
     }
     slots.selectSlot(slotIndex);
   }
 
-  /** Returns the linked order, or {@link KnownOrders#NONE}. */
+  /** Returns the linked order, or {@link LegacyKnownOrders#NONE}. */
   int readLink(int sideCode) {
-    int link = (int) readValue(BlockColumn.ORDER_LINK);
-    return link == KnownOrders.NO_LINK
-        ? KnownOrders.NONE
+    int link = (int) readValue(LegacyBlockColumn.ORDER_LINK);
+    return link == LegacyKnownOrders.NO_LINK
+        ? LegacyKnownOrders.NONE
         : orders.decodeLink(link, slots.getLastPassive(sideCode));
   }
 
@@ -67,24 +67,17 @@ final class PackedColumns {
   long readOrderPrice(long kind) {
     int sideCode = EventKinds.getOrderSideCode(kind);
     if (EventKinds.canRest(kind)) {
-      slots.setLastPrice(readPrice(BlockColumn.DAY_PRICE, sideCode));
+      slots.setLastPrice(readPrice(LegacyBlockColumn.DAY_PRICE, sideCode));
       return slots.getLastPrice();
     }
     return EventKinds.isMarketOrder(kind)
-        ? readValue(BlockColumn.MARKET_PRICE)
-        : readPrice(BlockColumn.IMMEDIATE_PRICE, sideCode);
+        ? readValue(LegacyBlockColumn.MARKET_PRICE)
+        : readPrice(LegacyBlockColumn.IMMEDIATE_PRICE, sideCode);
   }
 
-  /** Selects the slot of an auction fill's instrument, and reads the fill's price. */
-  long readAuctionPrice() {
-    readInstrument();
-    slots.setLastPrice(readPrice(BlockColumn.EARLIER_ORDER_PRICE, 0));
-    return slots.getLastPrice();
-  }
-
-  long readPrice(BlockColumn column, int sideCode) {
+  long readPrice(LegacyBlockColumn column, int sideCode) {
     return slots.getLastPrice() == 0
-        ? readValue(BlockColumn.FIRST_PRICE)
+        ? readValue(LegacyBlockColumn.FIRST_PRICE)
         : slots.getLastPrice() + EventFormat.orientPriceChange(readValue(column), sideCode);
   }
 }

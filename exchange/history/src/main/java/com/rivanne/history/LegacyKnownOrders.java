@@ -6,7 +6,7 @@ import java.util.Arrays;
  * The resting orders that a packed block has stated so far, in that order. A later fill, cancel or
  * replace stores only a link to one. The packer and the unpacker update the list alike.
  */
-final class KnownOrders {
+final class LegacyKnownOrders {
   static final int NONE = -1;
 
   /** The link of an order that is not in the list, whose fields are stored instead. */
@@ -24,7 +24,7 @@ final class KnownOrders {
   private long[] words;
   private int count;
 
-  KnownOrders(int capacity) {
+  LegacyKnownOrders(int capacity) {
     words = new long[Math.max(1, capacity) * ORDER_WORDS];
   }
 

@@ -10,20 +10,20 @@ import com.rivanne.protocol.Prices;
 import java.util.function.Predicate;
 
 /**
- * Finds requests in a packed block by their IDs. Unlike {@link BlockUnpacker}, it follows only the
- * sequences, links and prices of the events before them, and counts their other values. Each thread
- * has one instance.
+ * Finds requests in a packed block by their IDs. Unlike {@link LegacyBlockUnpacker}, it follows
+ * only the sequences, links and prices of the events before them, and counts their other values.
+ * Each thread has one instance.
  */
-final class PackedRequestFinder {
-  private static final ThreadLocal<PackedRequestFinder> FINDERS =
-      ThreadLocal.withInitial(PackedRequestFinder::new);
+final class LegacyRequestFinder {
+  private static final ThreadLocal<LegacyRequestFinder> FINDERS =
+      ThreadLocal.withInitial(LegacyRequestFinder::new);
 
   private final IdColumnSearch idSearch = new IdColumnSearch();
   private final ClientOrderId foundId = new ClientOrderId();
-  private final InstrumentSlots slots = new InstrumentSlots();
+  private final LegacyInstrumentSlots slots = new LegacyInstrumentSlots();
   // An order's ID is an index into the used IDs, or the complement of one into the earlier orders'.
-  private final KnownOrders orders = new KnownOrders(0);
-  private final PackedColumns columns = new PackedColumns(slots, orders);
+  private final LegacyKnownOrders orders = new LegacyKnownOrders(0);
+  private final LegacyPackedColumns columns = new LegacyPackedColumns(slots, orders);
   private final Event event = new Event();
   private ByteReader block = new ByteReader();
   private int usedIdsOffset;
@@ -41,7 +41,7 @@ final class PackedRequestFinder {
   private long price;
   private long rejectedQuantity;
 
-  private PackedRequestFinder() {}
+  private LegacyRequestFinder() {}
 
   /** See {@link EventDecoder#visitRequests}. {@code block} is positioned after its header. */
   static void visitRequests(
@@ -50,7 +50,7 @@ final class PackedRequestFinder {
       int firm,
       Predicate<ClientOrderId> condition,
       Predicate<Event> visitor) {
-    PackedRequestFinder finder = FINDERS.get().wrapBlock(block);
+    LegacyRequestFinder finder = FINDERS.get().wrapBlock(block);
     int index = finder.findUsedId(firm, 0, condition);
     if (index != IdColumnSearch.NOT_FOUND) {
       finder.openColumns(firstSequence);
@@ -71,7 +71,7 @@ final class PackedRequestFinder {
         != IdColumnSearch.NOT_FOUND;
   }
 
-  private PackedRequestFinder wrapBlock(ByteReader source) {
+  private LegacyRequestFinder wrapBlock(ByteReader source) {
     block = source;
     usedIdsOffset = source.getPosition();
     return this;
@@ -105,28 +105,17 @@ final class PackedRequestFinder {
   private long readEventsThrough(int idIndex) {
     long kind = 0;
     while (usedIdCount <= idIndex) {
-      kind = columns.readValue(BlockColumn.KIND);
+      kind = columns.readValue(LegacyBlockColumn.KIND);
       extensionCount += EventKinds.countExtensions(kind);
       if (EventKinds.isNewOrder(kind)) {
         readKey();
         orderSequence = sequence++;
         readEnteringOrder(kind);
-      } else if (kind == EventKinds.AUCTION_FILL_KIND) {
-        skipAuctionFill();
       } else {
         readOtherEvent(kind);
       }
     }
     return kind;
-  }
-
-  private void skipAuctionFill() {
-    columns.readAuctionPrice();
-    quantityCount++;
-    columns.readValue(BlockColumn.EARLIER_ORDER_AGE);
-    columns.readValue(BlockColumn.EARLIER_ORDER_AGE);
-    earlierIdCount += 2;
-    sequence += EventType.AUCTION_FILL.getSequenceCount();
   }
 
   private void readOtherEvent(long kind) {
@@ -146,7 +135,7 @@ final class PackedRequestFinder {
     } else if (action == Action.CANCEL) {
       setNamedOrder(readRestingOrder(EventKinds.getOrderSideCode(kind)));
     } else if (action == Action.MASS_CANCEL) {
-      rejectedQuantity = columns.readValue(BlockColumn.REJECTED_QUANTITY);
+      rejectedQuantity = columns.readValue(LegacyBlockColumn.REJECTED_QUANTITY);
     } else {
       readReplaceOrContinuation(kind);
       return;
@@ -164,15 +153,15 @@ final class PackedRequestFinder {
       originalIdIndex = usedIdCount++;
     }
     if (action == Action.NEW || action == Action.REPLACE) {
-      price = columns.readValue(BlockColumn.REJECTED_PRICE);
-      rejectedQuantity = columns.readValue(BlockColumn.REJECTED_QUANTITY);
+      price = columns.readValue(LegacyBlockColumn.REJECTED_PRICE);
+      rejectedQuantity = columns.readValue(LegacyBlockColumn.REJECTED_QUANTITY);
     }
   }
 
   private void readReplaceOrContinuation(long kind) {
     int order = columns.readLink(EventKinds.getOrderSideCode(kind));
-    if (order == KnownOrders.NONE) {
-      orderSequence = sequence - columns.readValue(BlockColumn.EARLIER_ORDER_AGE);
+    if (order == LegacyKnownOrders.NONE) {
+      orderSequence = sequence - columns.readValue(LegacyBlockColumn.EARLIER_ORDER_AGE);
       originalIdIndex = ~earlierIdCount++;
     } else {
       setNamedOrder(order);
@@ -190,7 +179,9 @@ final class PackedRequestFinder {
     int sideCode = EventKinds.getOrderSideCode(kind);
     price = columns.readOrderPrice(kind);
     quantityCount++;
-    for (long fillCount = columns.readValue(BlockColumn.FILL_COUNT); fillCount > 0; fillCount--) {
+    for (long fillCount = columns.readValue(LegacyBlockColumn.FILL_COUNT);
+        fillCount > 0;
+        fillCount--) {
       int order = readRestingOrder(sideCode ^ 1);
       slots.setLastFill(0, orders.getPrice(order), sideCode ^ 1, order);
       sequence += EventType.FILL.getSequenceCount();
@@ -202,13 +193,13 @@ final class PackedRequestFinder {
 
   private int readRestingOrder(int sideCode) {
     int order = columns.readLink(sideCode);
-    return order != KnownOrders.NONE
+    return order != LegacyKnownOrders.NONE
         ? order
         : orders.addOrder(
-            sequence - columns.readValue(BlockColumn.EARLIER_ORDER_AGE),
+            sequence - columns.readValue(LegacyBlockColumn.EARLIER_ORDER_AGE),
             0,
             ~earlierIdCount++,
-            columns.readPrice(BlockColumn.EARLIER_ORDER_PRICE, sideCode),
+            columns.readPrice(LegacyBlockColumn.EARLIER_ORDER_PRICE, sideCode),
             0);
   }
 
@@ -238,7 +229,7 @@ final class PackedRequestFinder {
     } else {
       event.setType(request.hasOriginalId() ? EventType.REPLACED : EventType.ACCEPTED);
       event.orderSequence = orderSequence;
-      request.setQuantity(columns.readValueAt(BlockColumn.QUANTITY, quantityCount - 1));
+      request.setQuantity(columns.readValueAt(LegacyBlockColumn.QUANTITY, quantityCount - 1));
     }
     return event;
   }

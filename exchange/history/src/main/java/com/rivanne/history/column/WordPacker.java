@@ -1,0 +1,173 @@
+package com.rivanne.history.column;
+
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.LittleEndian;
+
+/**
+ * Packs a column of words by omitting the bit positions that rarely vary. A word may hold several
+ * generously sized fields, since one {@link Long#compress} narrows them all.
+ *
+ * <pre>
+ * column  = 0 | count:varint base:varint commonMask:varint commonBits patches
+ * patches = 0 | count:varint rareMask:varint indexes rareBits
+ * </pre>
+ *
+ * <p>Each word is first XORed with {@code base}. {@code commonBits} has its bits under {@code
+ * commonMask}, and a word with any other bit gets a patch. The bytes depend only on the words.
+ * {@link WordReader} is the inverse. Reusable and not thread-safe.
+ */
+public final class WordPacker {
+  /** The most words in a column. */
+  public static final int MAX_COUNT = 1 << 14;
+
+  /** The elements after a column's words that {@link #packWords} may overwrite. */
+  public static final int PADDING_COUNT = 4;
+
+  private static final int SAMPLE_COUNT = 40;
+
+  private final long[] patchIndexes = new long[MAX_COUNT + PADDING_COUNT];
+  private final long[] patchWords = new long[MAX_COUNT + PADDING_COUNT];
+
+  /** Appends the first {@code count} of {@code words}, and may overwrite them. */
+  public void packWords(long[] words, int count, ByteWriter target) {
+    target.writeVarInt(count);
+    if (count == 0) {
+      return;
+    }
+    long base = words[0] & words[count / 4] & words[count / 2] & words[count - 1];
+    long commonMask = widenMask(findCommonBits(words, count, base));
+    base &= ~commonMask;
+    for (int index = 0; base != 0 && index < count; index++) {
+      words[index] ^= base;
+    }
+    target.writeVarLong(base);
+    target.writeVarLong(commonMask);
+    writeBits(words, count, commonMask, target);
+    int patchCount = findPatches(words, count, ~commonMask, patchIndexes);
+    target.writeVarInt(patchCount);
+    if (patchCount > 0) {
+      writePatches(words, count, commonMask, patchCount, target);
+    }
+  }
+
+  /** Maps a signed value to an unsigned one of about twice its magnitude. */
+  public static long encodeSigned(long value) {
+    return (value << 1) ^ (value >> (Long.SIZE - 1));
+  }
+
+  public static long decodeSigned(long code) {
+    return (code >>> 1) ^ -(code & 1);
+  }
+
+  /** A patch takes about 20 bits, so a position is worth storing if one word in 20 uses it. */
+  private static long findCommonBits(long[] words, int count, long base) {
+    long seenOnce = 0;
+    long seenTwice = 0;
+    long seenThrice = 0;
+    int step = Math.max(1, count / SAMPLE_COUNT);
+    for (int index = 0; index < count; index += step) {
+      long word = words[index] ^ base;
+      seenThrice |= seenTwice & word;
+      seenTwice |= seenOnce & word;
+      seenOnce |= word;
+    }
+    return count >= SAMPLE_COUNT ? seenThrice : count >= SAMPLE_COUNT / 3 ? seenTwice : seenOnce;
+  }
+
+  private static long widenMask(long mask) {
+    return Long.bitCount(mask) > ColumnFormat.MAX_UNALIGNED_WIDTH ? -1 : mask;
+  }
+
+  static long getIndexMask(int count) {
+    return -1L >>> Long.numberOfLeadingZeros(count);
+  }
+
+  /** Lists the words with bits under {@code rareMask}, and counts them. The padding must be 0. */
+  private static int findPatches(long[] words, int count, long rareMask, long[] indexes) {
+    int patchCount = 0;
+    for (int index = 0; index < count; index += 2) {
+      long first = words[index];
+      long second = words[index + 1];
+      if (((first | second) & rareMask) != 0) {
+        indexes[patchCount] = index;
+        patchCount += countNonZero(first & rareMask);
+        indexes[patchCount] = index + 1L;
+        patchCount += countNonZero(second & rareMask);
+      }
+    }
+    return patchCount;
+  }
+
+  /** Returns 0 if {@code value} is 0 and otherwise 1, without a branch. */
+  public static int countNonZero(long value) {
+    return (int) ((value | -value) >>> (Long.SIZE - 1));
+  }
+
+  private void writePatches(
+      long[] words, int count, long commonMask, int patchCount, ByteWriter target) {
+    long[] indexes = patchIndexes;
+    long[] rareBits = patchWords;
+    long usedBits = 0;
+    for (int patch = 0; patch < patchCount; patch++) {
+      rareBits[patch] = words[(int) indexes[patch]] & ~commonMask;
+      usedBits |= rareBits[patch];
+    }
+    long rareMask = widenMask(usedBits);
+    target.writeVarLong(rareMask);
+    writeBits(indexes, patchCount, getIndexMask(count), target);
+    writeBits(rareBits, patchCount, rareMask, target);
+  }
+
+  /** Appends the bits under {@code mask}, with as many words in one store as fit. */
+  private static void writeBits(long[] words, int count, long mask, ByteWriter target) {
+    for (int index = 0; index < PADDING_COUNT; index++) {
+      words[count + index] = 0;
+    }
+    int width = Long.bitCount(mask);
+    int byteCount = ColumnFormat.getByteCount(count, width);
+    target.ensureWritable(byteCount + Long.BYTES);
+    int offset = target.reserveBytes(byteCount);
+    byte[] bytes = target.getArray();
+    if (width == Long.SIZE) {
+      for (int index = 0; index < count; index++) {
+        LittleEndian.putLong(bytes, offset + index * Long.BYTES, words[index]);
+      }
+    } else if (2 * width > ColumnFormat.MAX_UNALIGNED_WIDTH) {
+      writeSingles(words, count, mask, bytes, offset);
+    } else if (width > 0) {
+      writePairs(words, count, mask, bytes, offset);
+    }
+  }
+
+  private static void writeSingles(long[] words, int count, long mask, byte[] bytes, int offset) {
+    int width = Long.bitCount(mask);
+    int bitOffset = offset * Byte.SIZE;
+    long pendingBits = 0;
+    for (int index = 0; index < count; index++) {
+      pendingBits =
+          storeBits(bytes, bitOffset, pendingBits, Long.compress(words[index], mask), width);
+      bitOffset += width;
+    }
+  }
+
+  private static void writePairs(long[] words, int count, long mask, byte[] bytes, int offset) {
+    int width = Long.bitCount(mask);
+    int bitOffset = offset * Byte.SIZE;
+    long pendingBits = 0;
+    for (int index = 0; index < count; index += 2) {
+      long pair =
+          Long.compress(words[index], mask) | (Long.compress(words[index + 1], mask) << width);
+      pendingBits = storeBits(bytes, bitOffset, pendingBits, pair, 2 * width);
+      bitOffset += 2 * width;
+    }
+  }
+
+  /** Takes and returns the bits of the last byte, as far as that is incomplete. */
+  private static long storeBits(
+      byte[] bytes, int bitOffset, long pendingBits, long bits, int width) {
+    int pendingCount = bitOffset & 7;
+    long word = pendingBits | (bits << pendingCount);
+    LittleEndian.putLong(bytes, bitOffset >>> 3, word);
+    return word >>> ((pendingCount + width) & ~7);
+  }
+}
