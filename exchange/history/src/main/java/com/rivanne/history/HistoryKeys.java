@@ -117,7 +117,7 @@ final class HistoryKeys {
     }
   }
 
-  private void flushIfAny() {
+  void flushIfAny() {
     if (records.getEndOffset() + blockStartCount > 0) {
       flushRecords(log.getOpenBlockNumber());
     }

@@ -41,6 +41,8 @@ final class IdSearches {
   private long cacheOwnerId = RetryCache.createOwnerId();
   private DayEnds dayEnds = DayEnds.NONE;
   private Runnable listener = () -> {};
+  // The size of searchesByHash, which saves each request a cache line.
+  private int hashCount;
   private int workerTaskCount;
   private long discardCount;
 
@@ -98,11 +100,11 @@ final class IdSearches {
   }
 
   int getCount() {
-    return searchesByHash.size();
+    return hashCount;
   }
 
   void releaseHash(long hash) {
-    if (searchesByHash.isEmpty() || searchCounts[getBucket(hash)] == 0) {
+    if (hashCount == 0 || searchCounts[getBucket(hash)] == 0) {
       return;
     }
     for (Search search = searchesByHash.remove(hash); search != null; search = search.next) {
@@ -110,6 +112,7 @@ final class IdSearches {
       // Keeps it from starting.
       search.started = true;
     }
+    hashCount = searchesByHash.size();
   }
 
   /** Returns the number of calls of {@link #releaseAll}. */
@@ -120,6 +123,7 @@ final class IdSearches {
   void releaseAll() {
     discardCount++;
     searchesByHash.clear();
+    hashCount = 0;
     Arrays.fill(searchCounts, 0);
     queuedSearches.clear();
   }
@@ -207,6 +211,7 @@ final class IdSearches {
     RequestSearch requestSearch = new RequestSearch(firm, instrumentId, id, scope, dayEnds);
     Search search = new Search(hash, requestSearch, first);
     searchesByHash.put(hash, search);
+    hashCount = searchesByHash.size();
     searchCounts[getBucket(hash)]++;
     return search;
   }

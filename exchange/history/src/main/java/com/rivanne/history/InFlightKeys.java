@@ -1,5 +1,8 @@
 package com.rivanne.history;
 
+import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
+
 /**
  * Maps the hash of each key that a leader's latest requests may use to two request numbers: its
  * last <i>user</i>, and its last <i>carrier</i>, which had it as its own. Requests are numbered
@@ -21,10 +24,15 @@ final class InFlightKeys {
   private static final int MIN_SLOT_COUNT = 1024;
   // Few probes then have a second step, whose branch would be mispredicted.
   private static final int MIN_SLOTS_PER_REQUEST = 4;
-  private static final int MAX_SLOTS_PER_REQUEST = 256;
+  private static final int MAX_SLOTS_PER_REQUEST = 16;
+  // A table that shrinks keeps its array for the next backlog, unless that is so much larger.
+  private static final int MAX_ARRAY_FACTOR = 32;
 
   // A slot is addressed by its first word.
   private long[] slots = new long[MIN_SLOT_COUNT * SLOT_WORDS];
+  // The words of the array that are in use. The others are 0.
+  private int wordCount = slots.length;
+  private final PeakCount peakRequestCount = new PeakCount();
   private long releasedCount;
 
   // Only written, so that the compiler cannot remove the loads of preloadHashes.
@@ -59,8 +67,8 @@ final class InFlightKeys {
 
   /** Adds one of the at most two keys of {@code user}, which is the latest request. */
   void addKey(long hash, long user, long carrier) {
-    if ((user - releasedCount) * MIN_SLOTS_PER_REQUEST * SLOT_WORDS > slots.length) {
-      resizeTable(2 * slots.length);
+    if ((user - releasedCount) * MIN_SLOTS_PER_REQUEST * SLOT_WORDS > wordCount) {
+      resizeTable(2 * wordCount);
     }
     long distance = carrier == NO_REQUEST ? NO_CARRIER : Math.min(user - carrier, NO_CARRIER);
     insertKey((hash << DISTANCE_BITS) | distance, user);
@@ -69,11 +77,11 @@ final class InFlightKeys {
   /** Releases the first {@code count} of {@code addedCount} requests, unless more are released. */
   void releaseRequests(long count, long addedCount) {
     // Before the release, since the table is nearly empty after it at any load.
-    boolean sparse =
-        (addedCount - releasedCount) * MAX_SLOTS_PER_REQUEST * SLOT_WORDS < slots.length;
+    long peak = peakRequestCount.addSample(addedCount - releasedCount);
     releasedCount = Math.max(releasedCount, count);
-    if (sparse && slots.length > MIN_SLOT_COUNT * SLOT_WORDS) {
-      resizeTable(slots.length / 2);
+    if (peak * MAX_SLOTS_PER_REQUEST * SLOT_WORDS < wordCount
+        && wordCount > MIN_SLOT_COUNT * SLOT_WORDS) {
+      resizeTable(wordCount / 2);
     }
   }
 
@@ -107,13 +115,22 @@ final class InFlightKeys {
     }
   }
 
-  private void resizeTable(int wordCount) {
-    long[] oldSlots = slots;
-    slots = new long[wordCount];
-    for (int slot = 0; slot < oldSlots.length; slot += SLOT_WORDS) {
-      if (oldSlots[slot + USER] > releasedCount) {
-        insertKey(oldSlots[slot + KEY], oldSlots[slot + USER]);
+  private void resizeTable(int newWordCount) {
+    LongArrayList liveWords = new LongArrayList();
+    for (int slot = 0; slot < wordCount; slot += SLOT_WORDS) {
+      if (isLive(slot)) {
+        liveWords.addLong(slots[slot + KEY]);
+        liveWords.addLong(slots[slot + USER]);
       }
+    }
+    if (newWordCount > slots.length || newWordCount < slots.length / MAX_ARRAY_FACTOR) {
+      slots = new long[newWordCount];
+    } else {
+      Arrays.fill(slots, 0, wordCount, 0);
+    }
+    wordCount = newWordCount;
+    for (int slot = 0; slot < liveWords.size(); slot += SLOT_WORDS) {
+      insertKey(liveWords.getLong(slot + KEY), liveWords.getLong(slot + USER));
     }
   }
 
@@ -122,10 +139,10 @@ final class InFlightKeys {
   }
 
   private int getHomeSlot(long hash) {
-    return (int) hash & (slots.length - SLOT_WORDS);
+    return (int) hash & (wordCount - SLOT_WORDS);
   }
 
   private int getNextSlot(int slot) {
-    return (slot + SLOT_WORDS) & (slots.length - 1);
+    return (slot + SLOT_WORDS) & (wordCount - 1);
   }
 }

@@ -22,6 +22,8 @@ public final class InstrumentIdBounds {
   // Lacks the days that ended without a tracked counter.
   private final ArchivedIds archivedIds = new ArchivedIds();
   private boolean enabled;
+  // Whether trackedCounters has any, which saves each request a cache line.
+  private boolean tracking;
 
   InstrumentIdBounds(HistoryKeys keys) {
     this.keys = keys;
@@ -40,7 +42,7 @@ public final class InstrumentIdBounds {
   /** Call before {@link HistoryKeys} gets {@code id}, which {@code request} uses or uses up. */
   void addId(OrderRequest request, ClientOrderId id) {
     boolean wildcard = enabled && ReferenceData.getWildcardShard(request) >= 0;
-    if (!wildcard && trackedCounters.isEmpty()) {
+    if (!wildcard && !tracking) {
       return;
     }
     int counter = FirmIdTable.getCounter(request.getFirm(), id);
@@ -53,12 +55,13 @@ public final class InstrumentIdBounds {
       }
     } else if (wildcard) {
       trackedCounters.set(counter);
+      tracking = true;
       copyId(keys.getRisingIds().getHighestIds(), trackedIds, counter);
     }
   }
 
   void endDay(int day) {
-    if (!trackedCounters.isEmpty()) {
+    if (tracking) {
       FirmIdTable highestIds = keys.getRisingIds().getHighestIds();
       FirmIdTable bounds = new FirmIdTable();
       highestIds.visitCounters(
@@ -84,6 +87,7 @@ public final class InstrumentIdBounds {
 
   public void restoreState(ByteReader state) {
     trackedCounters.or(BitSet.valueOf(state.readByteArray()));
+    tracking = !trackedCounters.isEmpty();
     trackedIds.restoreRows(state, /* withWords= */ false);
     archivedIds.restoreState(state);
   }

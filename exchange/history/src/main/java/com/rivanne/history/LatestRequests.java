@@ -23,10 +23,15 @@ final class LatestRequests {
   private static final int ORIGINAL = 1;
   private static final int TEXT_WORDS = ClientOrderId.TEXT_WORD_COUNT;
   private static final int MIN_CAPACITY = 128;
-  private static final int MAX_ROWS_PER_REQUEST = 64;
+  private static final int MAX_ROWS_PER_REQUEST = 3;
+  // A buffer that shrinks keeps its arrays for the next backlog, unless those are so much larger.
+  private static final int MAX_ARRAY_FACTOR = 32;
 
   private final long[] scratchText = new long[TEXT_WORDS];
+  private final PeakCount peakCount = new PeakCount();
   private int capacity = MIN_CAPACITY;
+  // The number of requests for which the arrays have space.
+  private int arrayCapacity = MIN_CAPACITY;
   private long[] rows = new long[MIN_CAPACITY * ROW_WORDS];
   // Apart from the rows, so that numeric IDs touch fewer cache lines. Empty until an ID is text.
   private long[] texts = {};
@@ -54,7 +59,7 @@ final class LatestRequests {
     storeId(index, ORIGINAL, request.getOriginalClientOrderId());
     if (request.hasExtension()) {
       if (extensions.length == 0) {
-        extensions = new long[capacity * ExtensionField.COUNT];
+        extensions = new long[arrayCapacity * ExtensionField.COUNT];
       }
       request.storeExtension(extensions, index * ExtensionField.COUNT);
     }
@@ -81,7 +86,7 @@ final class LatestRequests {
 
   /** Releases the first {@code count} requests that were ever added. */
   void releaseRequests(long count) {
-    boolean sparse = (addedCount - releasedCount) * MAX_ROWS_PER_REQUEST < capacity;
+    boolean sparse = peakCount.addSample(addedCount - releasedCount) * MAX_ROWS_PER_REQUEST < capacity;
     releasedCount = count;
     if (sparse && capacity > MIN_CAPACITY) {
       resizeBuffer(capacity / 2);
@@ -116,7 +121,7 @@ final class LatestRequests {
     rows[index * ROW_WORDS + IDS + idIndex] = packId(id);
     if (id.getTextLength() > 0) {
       if (texts.length == 0) {
-        texts = new long[capacity * 2 * TEXT_WORDS];
+        texts = new long[arrayCapacity * 2 * TEXT_WORDS];
       }
       id.copyTextWords(texts, (2 * index + idIndex) * TEXT_WORDS);
     }
@@ -137,18 +142,22 @@ final class LatestRequests {
   }
 
   private void resizeBuffer(int newCapacity) {
-    rows = copyUnreleased(rows, newCapacity);
-    texts = copyUnreleased(texts, newCapacity);
-    extensions = copyUnreleased(extensions, newCapacity);
+    boolean keepsArrays =
+        newCapacity <= arrayCapacity && newCapacity >= arrayCapacity / MAX_ARRAY_FACTOR;
+    rows = moveUnreleased(rows, newCapacity, keepsArrays);
+    texts = moveUnreleased(texts, newCapacity, keepsArrays);
+    extensions = moveUnreleased(extensions, newCapacity, keepsArrays);
     capacity = newCapacity;
+    arrayCapacity = keepsArrays ? arrayCapacity : newCapacity;
   }
 
-  private long[] copyUnreleased(long[] source, int newCapacity) {
+  /** The requests fit into both capacities, so none overwrites another in the same array. */
+  private long[] moveUnreleased(long[] source, int newCapacity, boolean keepsArray) {
     if (source.length == 0) {
       return source;
     }
-    int width = source.length / capacity;
-    long[] target = new long[newCapacity * width];
+    int width = source.length / arrayCapacity;
+    long[] target = keepsArray ? source : new long[newCapacity * width];
     for (long number = releasedCount + 1; number <= addedCount; number++) {
       int newIndex = (int) number & (newCapacity - 1);
       System.arraycopy(source, getIndex(number) * width, target, newIndex * width, width);

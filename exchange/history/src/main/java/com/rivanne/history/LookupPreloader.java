@@ -35,8 +35,13 @@ final class LookupPreloader {
 
   /** Preloads what looking the requests' own IDs up needs. */
   void preloadLookups(OrderRequest[] requests, int requestCount) {
-    FirmIdTable highestIds = keys.getRisingIds().getHighestIds();
-    KeyIndex index = keys.getIndex();
+    listCounters(requests, requestCount);
+    preloadListedLookups(requests, requestCount);
+  }
+
+  /** Call before {@link #findUnusedIds}. Flushes the keys, but takes no other cache misses. */
+  void listCounters(OrderRequest[] requests, int requestCount) {
+    keys.flushIfAny();
     if (hashes.length < requestCount) {
       counters = new int[requests.length];
       lowPositions = new int[requests.length];
@@ -46,6 +51,11 @@ final class LookupPreloader {
       OrderRequest request = requests[position];
       counters[position] = FirmIdTable.getCounter(request.getFirm(), request.getClientOrderId());
     }
+  }
+
+  private void preloadListedLookups(OrderRequest[] requests, int requestCount) {
+    FirmIdTable highestIds = keys.getRisingIds().getHighestIds();
+    KeyIndex index = keys.getIndex();
     highestIds.preloadCounters(counters, requestCount);
     int count = 0;
     for (int position = 0; position < requestCount; position++) {
@@ -66,7 +76,7 @@ final class LookupPreloader {
 
   /** Flags the requests whose own ID the applied state is known to lack without a search. */
   void findUnusedIds(OrderRequest[] requests, int requestCount, boolean[] unusedFlags) {
-    preloadLookups(requests, requestCount);
+    preloadListedLookups(requests, requestCount);
     Arrays.fill(unusedFlags, 0, requestCount, true);
     for (int lowIndex = 0; lowIndex < lowIdCount; lowIndex++) {
       OrderRequest request = requests[lowPositions[lowIndex]];

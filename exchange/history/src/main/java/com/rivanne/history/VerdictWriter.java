@@ -96,7 +96,6 @@ public final class VerdictWriter {
       unusedFlags = new boolean[requests.length];
     }
     duplicates.onAdmission();
-    preloader.findUnusedIds(requests, requestCount, unusedFlags);
     for (int index = 0; index < requestCount; index++) {
       OrderRequest request = requests[index];
       long ownHash = hashId(request, request.getClientOrderId());
@@ -104,7 +103,10 @@ public final class VerdictWriter {
       hashes[2 * index + 1] =
           request.hasOriginalId() ? hashId(request, request.getOriginalClientOrderId()) : ownHash;
     }
+    // The misses of the two preloads overlap.
+    preloader.listCounters(requests, requestCount);
     inFlightKeys.preloadHashes(hashes, 2 * requestCount);
+    preloader.findUnusedIds(requests, requestCount, unusedFlags);
     if (retention.getExpiredCount() < appliedCount) {
       for (int index = 0; index < requestCount; index++) {
         latestRequests.preloadRequest(inFlightKeys.getCarrier(hashes[2 * index]));

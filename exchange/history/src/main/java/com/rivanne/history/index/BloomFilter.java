@@ -14,13 +14,15 @@ final class BloomFilter {
   private static final int WORDS_PER_BLOCK = 8;
   private static final int BITS_PER_BLOCK = WORDS_PER_BLOCK * Long.SIZE;
   private static final int BIT_INDEX_BITS = 6;
+  // G1 starts a large array at a region boundary. With its header, these words fill a cache line.
+  private static final int PADDING_WORDS = 6;
 
   private final long blockCount;
   private final long[] words;
 
   BloomFilter(long bitCount) {
     blockCount = Math.ceilDiv(bitCount, BITS_PER_BLOCK);
-    words = new long[Math.toIntExact(blockCount * WORDS_PER_BLOCK)];
+    words = new long[Math.toIntExact(PADDING_WORDS + blockCount * WORDS_PER_BLOCK)];
   }
 
   void addHash(long hash) {
@@ -31,7 +33,7 @@ final class BloomFilter {
     }
   }
 
-  /** Reads both ends of a block, because an array is not aligned to cache lines. */
+  /** Reads both ends of a block, because a small array is not aligned to cache lines. */
   long preloadBlock(long hash) {
     int offset = getBlockOffset(hash);
     return words[offset] + words[offset + WORDS_PER_BLOCK - 1];
@@ -48,7 +50,7 @@ final class BloomFilter {
   }
 
   long getByteCount() {
-    return (long) words.length * Long.BYTES;
+    return blockCount * WORDS_PER_BLOCK * Long.BYTES;
   }
 
   /**
@@ -67,16 +69,16 @@ final class BloomFilter {
       return this;
     }
     BloomFilter folded = new BloomFilter(blockCount / factor * BITS_PER_BLOCK);
-    for (int index = 0; index < words.length; index++) {
+    for (int index = 0; index < words.length - PADDING_WORDS; index++) {
       int block = index / WORDS_PER_BLOCK / factor;
-      folded.words[block * WORDS_PER_BLOCK + index % WORDS_PER_BLOCK] |= words[index];
+      folded.words[PADDING_WORDS + block * WORDS_PER_BLOCK + index % WORDS_PER_BLOCK] |= words[PADDING_WORDS + index];
     }
     return folded;
   }
 
   /** Derives the number of distinct hashes from the fraction of bits that are set. */
   private double estimateHashCount() {
-    double bitCount = (double) words.length * Long.SIZE;
+    double bitCount = (double) blockCount * BITS_PER_BLOCK;
     double setBitCount = Arrays.stream(words).map(Long::bitCount).sum();
     return -bitCount / WORDS_PER_BLOCK * Math.log1p(-setBitCount / bitCount);
   }
@@ -84,6 +86,6 @@ final class BloomFilter {
   // Monotonic in the hash, so adding a sorted run writes memory in order.
   private int getBlockOffset(long hash) {
     long prefix = hash >>> (KeyHasher.HASH_BITS - Integer.SIZE);
-    return (int) ((prefix * blockCount) >>> Integer.SIZE) * WORDS_PER_BLOCK;
+    return PADDING_WORDS + (int) ((prefix * blockCount) >>> Integer.SIZE) * WORDS_PER_BLOCK;
   }
 }
