@@ -165,8 +165,8 @@ final class DuplicateDetector {
         verdict.reason = Reason.TRADING_DAY_REQUIRED;
         verdict.resultValue = OrderIds.NONE;
       }
-    } else if (verdict.ownUse != OwnUse.NEW) {
-      verdict.ownUse = OwnUse.NEW;
+    } else {
+      verdict.setOwnUse(OwnUse.NEW);
     }
     return lookup != Lookup.PENDING;
   }

@@ -81,10 +81,9 @@ final class HistoryKeys {
 
   /** Lists the open block under an order, unless a query reads that block anyway. */
   void addOrderKey(long orderSequence, long acceptanceBlock) {
-    if (index.needsOrderEntry(acceptanceBlock, log.getOpenBlockNumber())) {
-      records.addOrder(orderSequence);
-      flushIfFull();
-    }
+    records.addOrderIf(
+        orderSequence, index.needsOrderEntry(acceptanceBlock, log.getOpenBlockNumber()));
+    flushIfFull();
   }
 
   /**

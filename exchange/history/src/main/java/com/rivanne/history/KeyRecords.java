@@ -40,8 +40,10 @@ final class KeyRecords {
         KeyHasher.getScope(firm, instrumentId), id.isNumber() ? id.getNumber() : storeText(id));
   }
 
-  void addOrder(long orderSequence) {
+  /** Has no branch on {@code condition}, which is unpredictable. */
+  void addOrderIf(long orderSequence, boolean condition) {
     addRecord(KeyHasher.ORDER_SCOPE, orderSequence);
+    wordCount -= RECORD_WORDS * (condition ? 0 : 1);
   }
 
   void clear() {

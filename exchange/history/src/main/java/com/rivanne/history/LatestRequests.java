@@ -86,7 +86,8 @@ final class LatestRequests {
 
   /** Releases the first {@code count} requests that were ever added. */
   void releaseRequests(long count) {
-    boolean sparse = peakCount.addSample(addedCount - releasedCount) * MAX_ROWS_PER_REQUEST < capacity;
+    boolean sparse =
+        peakCount.addSample(addedCount - releasedCount) * MAX_ROWS_PER_REQUEST < capacity;
     releasedCount = count;
     if (sparse && capacity > MIN_CAPACITY) {
       resizeBuffer(capacity / 2);

@@ -107,7 +107,7 @@ public final class RequestIndex {
     if (!logged.isDefault()) {
       logged.resolveReference(request, duplicates.getRecentResults(), days.getDayEnds());
     }
-    ownUseLogged = logged.ownUse != OwnUse.UNRESOLVED;
+    ownUseLogged = !logged.hasOwnUse(OwnUse.UNRESOLVED);
     if (!ownUseLogged && !duplicates.resolveOwnId(request, Caller.APPLY, searchedVerdict)) {
       workers.suspendApply();
       return Lookup.PENDING;
@@ -171,7 +171,7 @@ public final class RequestIndex {
 
   /** Finds whether the request's original ID has one of two uses. */
   private Lookup findOriginalUse(OrderRequest request, OriginalUse first, OriginalUse second) {
-    OriginalUse use = loggedVerdicts.getVerdict().originalUse;
+    OriginalUse use = loggedVerdicts.getVerdict().getOriginalUse();
     if (use == OriginalUse.UNRESOLVED) {
       use = duplicates.findOriginalUse(request, Caller.APPLY);
     }

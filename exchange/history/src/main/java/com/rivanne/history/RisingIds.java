@@ -38,9 +38,13 @@ final class RisingIds {
   // Valid while the counter is not UNINDEXED, in which case its highest ID is the bound.
   private final FirmIdTable highestUnindexedIds = new FirmIdTable();
   // A bit for each counter with an unindexed ID in the open span. It covers all that have a range.
-  private long[] spanCounterBits = {};
+  private long[] spanCounterBits = {0};
   private long spanFirstBlock;
   private boolean enabled;
+
+  // Only written, so that the compiler cannot remove the loads of preloadSpanCounters.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
 
   RisingIds(EventLog log, SpanLog spans) {
     this.log = log;
@@ -78,41 +82,43 @@ final class RisingIds {
       KeyRecords records, int firstOffset, int endOffset, long block, int[] indexedOffsets) {
     long blockBit = 1L << (BLOCKS_SHIFT + block - spanFirstBlock);
     long[] words = records.words;
+    long[] rows = highestIds.getNumberRows();
+    long[] counterBits = preloadSpanCounters(words, firstOffset, endOffset);
     int count = 0;
-    int offset = addStreakNumbers(words, firstOffset, endOffset, blockBit);
-    while (offset < endOffset) {
-      int firm = KeyRecords.getRowOffset(words[offset]) >> 1;
+    for (int offset = firstOffset; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
+      // The offset of a numeric counter is also the counter.
+      int row = KeyRecords.getRowOffset(words[offset]);
       long value = words[offset + 1];
+      // Most IDs are numbers that extend a full streak.
+      if (row >= 0 && row < rows.length && value > rows[row] && isUnindexed(rows[row + 1])) {
+        rows[row] = value;
+        rows[row + 1] |= blockBit;
+        counterBits[row >>> 6] |= 1L << row;
+        continue;
+      }
       boolean unindexed =
-          firm >= 0
+          row >= 0
               && (value > 0
-                  ? addNumber(firm, value, blockBit)
-                  : addText(firm, records.texts, value, blockBit));
+                  ? addNumber(row >> 1, value, blockBit)
+                  : addText(row >> 1, records.texts, value, blockBit));
       if (!unindexed) {
         indexedOffsets[count++] = offset;
       }
-      offset = addStreakNumbers(words, offset + KeyRecords.RECORD_WORDS, endOffset, blockBit);
+      rows = highestIds.getNumberRows();
+      counterBits = spanCounterBits;
     }
     return count;
   }
 
-  /** Adds records while they are numbers that extend a full streak, and returns the next offset. */
-  private int addStreakNumbers(long[] words, int firstOffset, int endOffset, long blockBit) {
-    long[] rows = highestIds.getNumberRows();
+  private long[] preloadSpanCounters(long[] words, int firstOffset, int endOffset) {
     long[] counterBits = spanCounterBits;
-    int offset = firstOffset;
-    for (; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
-      // The offset of a numeric counter is also the counter.
-      int row = KeyRecords.getRowOffset(words[offset]);
-      long value = words[offset + 1];
-      if (row < 0 || row >= rows.length || value <= rows[row] || !isUnindexed(rows[row + 1])) {
-        break;
-      }
-      rows[row] = value;
-      rows[row + 1] |= blockBit;
-      counterBits[row >>> 6] |= 1L << row;
+    long sum = 0;
+    for (int offset = firstOffset; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
+      int index = KeyRecords.getRowOffset(words[offset]) >>> 6;
+      sum += counterBits[Math.min(index, counterBits.length - 1)];
     }
-    return offset;
+    loadSink = sum;
+    return counterBits;
   }
 
   private boolean addNumber(int firm, long number, long blockBit) {

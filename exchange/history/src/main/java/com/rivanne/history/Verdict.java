@@ -43,8 +43,9 @@ final class Verdict {
     REFERENCE
   }
 
-  OwnUse ownUse = OwnUse.UNRESOLVED;
-  OriginalUse originalUse = OriginalUse.UNRESOLVED;
+  // Ordinals, because storing a reference costs a fence under G1.
+  private int ownUse = OwnUse.UNRESOLVED.ordinal();
+  private int originalUse = OriginalUse.UNRESOLVED.ordinal();
   // Counts the requests of the log, whatever their results.
   int distance;
   // The answer to a repeat. FirstUse describes the days.
@@ -53,34 +54,54 @@ final class Verdict {
   int day;
   int sendDay;
 
+  boolean hasOwnUse(OwnUse use) {
+    return ownUse == use.ordinal();
+  }
+
+  void setOwnUse(OwnUse use) {
+    ownUse = use.ordinal();
+  }
+
+  OriginalUse getOriginalUse() {
+    return ORIGINAL_USES[originalUse];
+  }
+
+  boolean hasOriginalUse(OriginalUse use) {
+    return originalUse == use.ordinal();
+  }
+
+  void setOriginalUse(OriginalUse use) {
+    originalUse = use.ordinal();
+  }
+
   /** Returns whether this is what nearly all requests get, and the log therefore omits. */
   boolean isDefault() {
-    return ownUse == OwnUse.NEW && originalUse == OriginalUse.USED;
+    return hasOwnUse(OwnUse.NEW) && hasOriginalUse(OriginalUse.USED);
   }
 
   /** Returns whether a replica may have to look an ID up. */
   boolean needsLookup() {
-    return ownUse == OwnUse.UNRESOLVED
-        || (ownUse == OwnUse.NEW && originalUse == OriginalUse.UNRESOLVED);
+    return hasOwnUse(OwnUse.UNRESOLVED)
+        || (hasOwnUse(OwnUse.NEW) && hasOriginalUse(OriginalUse.UNRESOLVED));
   }
 
   Lookup getOwnLookup() {
-    return ownUse == OwnUse.REPEAT ? Lookup.FOUND : Lookup.ABSENT;
+    return hasOwnUse(OwnUse.REPEAT) ? Lookup.FOUND : Lookup.ABSENT;
   }
 
   void setDefault() {
-    ownUse = OwnUse.NEW;
-    originalUse = OriginalUse.USED;
+    setOwnUse(OwnUse.NEW);
+    setOriginalUse(OriginalUse.USED);
   }
 
   void setUnresolved() {
-    ownUse = OwnUse.UNRESOLVED;
-    originalUse = OriginalUse.UNRESOLVED;
+    setOwnUse(OwnUse.UNRESOLVED);
+    setOriginalUse(OriginalUse.UNRESOLVED);
   }
 
   void setRepeat(OrderRequest request, FirstUse use, int shard) {
     boolean conflicts = use.conflictsWith(request);
-    ownUse = OwnUse.REPEAT;
+    setOwnUse(OwnUse.REPEAT);
     reason = conflicts ? Reason.DUPLICATE_CLIENT_ORDER_ID : use.getReason();
     resultValue = conflicts ? OrderIds.NONE : use.getResultValue(shard);
     day = use.getDay();
@@ -89,7 +110,7 @@ final class Verdict {
 
   /** Repeats the {@link RecentResults} word that an equal request got on the open day. */
   void setEqualRepeat(OrderRequest request, long result, DayEnds dayEnds) {
-    ownUse = OwnUse.REPEAT;
+    setOwnUse(OwnUse.REPEAT);
     reason = RecentResults.getReason(result);
     resultValue = RecentResults.getValue(result);
     day = dayEnds.getOpenDay();
@@ -99,26 +120,26 @@ final class Verdict {
   /** Replaces a reference by what {@code results}, which are all of the open day, say. */
   void resolveReference(OrderRequest request, RecentResults results, DayEnds dayEnds) {
     long result = results.getResult(distance);
-    if (originalUse == OriginalUse.REFERENCE) {
+    if (hasOriginalUse(OriginalUse.REFERENCE)) {
       boolean used = result != RecentResults.NO_RESULT && dayEnds.isOfOpenDay(request);
-      originalUse = used ? OriginalUse.USED : OriginalUse.UNRESOLVED;
+      setOriginalUse(used ? OriginalUse.USED : OriginalUse.UNRESOLVED);
     }
-    if (ownUse == OwnUse.REFERENCE && result != RecentResults.NO_RESULT) {
+    if (hasOwnUse(OwnUse.REFERENCE) && result != RecentResults.NO_RESULT) {
       setEqualRepeat(request, result, dayEnds);
-    } else if (ownUse == OwnUse.REFERENCE) {
-      ownUse = OwnUse.UNRESOLVED;
+    } else if (hasOwnUse(OwnUse.REFERENCE)) {
+      setOwnUse(OwnUse.UNRESOLVED);
     }
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeByte(ownUse.ordinal());
-    if (ownUse == OwnUse.REFERENCE) {
+    writer.writeByte(ownUse);
+    if (hasOwnUse(OwnUse.REFERENCE)) {
       writer.writeVarInt(distance);
       return;
     }
-    if (ownUse != OwnUse.REPEAT) {
-      writer.writeByte(originalUse.ordinal());
-      if (originalUse == OriginalUse.REFERENCE) {
+    if (!hasOwnUse(OwnUse.REPEAT)) {
+      writer.writeByte(originalUse);
+      if (hasOriginalUse(OriginalUse.REFERENCE)) {
         writer.writeVarInt(distance);
       }
       return;
@@ -130,15 +151,15 @@ final class Verdict {
   }
 
   void readFrom(ByteReader reader) {
-    ownUse = reader.readEnum(OWN_USES);
-    if (ownUse == OwnUse.REFERENCE) {
-      originalUse = OriginalUse.UNRESOLVED;
+    setOwnUse(reader.readEnum(OWN_USES));
+    if (hasOwnUse(OwnUse.REFERENCE)) {
+      setOriginalUse(OriginalUse.UNRESOLVED);
       distance = reader.readVarInt();
       return;
     }
-    if (ownUse != OwnUse.REPEAT) {
-      originalUse = reader.readEnum(ORIGINAL_USES);
-      distance = originalUse == OriginalUse.REFERENCE ? reader.readVarInt() : 0;
+    if (!hasOwnUse(OwnUse.REPEAT)) {
+      setOriginalUse(reader.readEnum(ORIGINAL_USES));
+      distance = hasOriginalUse(OriginalUse.REFERENCE) ? reader.readVarInt() : 0;
       return;
     }
     reason = Reason.fromCode(reader.readByte());

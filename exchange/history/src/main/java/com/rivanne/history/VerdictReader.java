@@ -43,10 +43,7 @@ final class VerdictReader {
       return;
     }
     defaultCount--;
-    // Storing an enum costs a fence under G1.
-    if (!verdict.isDefault()) {
-      verdict.setDefault();
-    }
+    verdict.setDefault();
   }
 
   void stop() {

@@ -127,9 +127,7 @@ public final class VerdictWriter {
     }
     long ownHash = hashes[2 * index];
     long originalHash = hashes[2 * index + 1];
-    if (!verdict.isDefault()) {
-      verdict.setDefault();
-    }
+    verdict.setDefault();
     boolean resolved =
         isStillDefault(ownHash, prefetched)
             || (resolveOwnId(request, ownHash, unusedFlags[index])
@@ -144,7 +142,7 @@ public final class VerdictWriter {
     }
     latestRequests.addRequest(request);
     addedCount++;
-    if (verdict.ownUse != OwnUse.REPEAT) {
+    if (!verdict.hasOwnUse(OwnUse.REPEAT)) {
       addKeys(request, ownHash, originalHash);
     } else {
       retention.onRetry();
@@ -182,7 +180,7 @@ public final class VerdictWriter {
         !hasKnownCarrier(hashes[2 * index])
             && (unusedFlags[index]
                 || (duplicates.resolveOwnId(request, Caller.PREFETCH, verdict)
-                    && verdict.ownUse == OwnUse.NEW))
+                    && verdict.hasOwnUse(OwnUse.NEW)))
             && (!needsOriginalLookup(request)
                 || (!hasKnownCarrier(hashes[2 * index + 1])
                     && duplicates.findOriginalUse(request, Caller.PREFETCH) == OriginalUse.USED
@@ -276,22 +274,22 @@ public final class VerdictWriter {
       }
       // No request in flight can add a second use to the open day.
       if (user <= appliedCount
-          || (verdict.ownUse == OwnUse.REPEAT && verdict.day == days.getOpenDay())) {
+          || (verdict.hasOwnUse(OwnUse.REPEAT) && verdict.day == days.getOpenDay())) {
         return true;
       }
     } else if (canReferTo(carrier) && latestRequests.isEqual(carrier, request)) {
-      verdict.ownUse = OwnUse.REFERENCE;
+      verdict.setOwnUse(OwnUse.REFERENCE);
       verdict.distance = (int) getDistance(carrier);
       return true;
     }
-    verdict.ownUse = OwnUse.UNRESOLVED;
+    verdict.setOwnUse(OwnUse.UNRESOLVED);
     return canLeaveUnresolved(user, carrier);
   }
 
   /** As {@link #resolveOwnId}, for the original use. */
   private boolean resolveOriginalId(OrderRequest request, long hash) {
-    if (verdict.ownUse == OwnUse.REPEAT || verdict.ownUse == OwnUse.REFERENCE) {
-      verdict.originalUse = OriginalUse.UNRESOLVED;
+    if (verdict.hasOwnUse(OwnUse.REPEAT) || verdict.hasOwnUse(OwnUse.REFERENCE)) {
+      verdict.setOriginalUse(OriginalUse.UNRESOLVED);
       return true;
     }
     long user = inFlightKeys.getUser(hash);
@@ -307,23 +305,23 @@ public final class VerdictWriter {
         return true;
       }
       if (use == OriginalUse.UNRESOLVED || user <= appliedCount) {
-        verdict.originalUse = use;
+        verdict.setOriginalUse(use);
         return use != OriginalUse.UNRESOLVED;
       }
     } else if (ofOpenDay && canReferTo(carrier) && latestRequests.hasOwnKey(carrier, request, id)) {
-      verdict.originalUse = OriginalUse.REFERENCE;
+      verdict.setOriginalUse(OriginalUse.REFERENCE);
       verdict.distance = (int) getDistance(carrier);
       return true;
     }
-    verdict.originalUse = OriginalUse.UNRESOLVED;
+    verdict.setOriginalUse(OriginalUse.UNRESOLVED);
     return canLeaveUnresolved(user, carrier);
   }
 
   private void addKeys(OrderRequest request, long ownHash, long originalHash) {
     // A repeat has no result of its own to refer to.
-    long carrier = addedCount - (verdict.ownUse == OwnUse.REFERENCE ? verdict.distance : 0);
+    long carrier = addedCount - (verdict.hasOwnUse(OwnUse.REFERENCE) ? verdict.distance : 0);
     inFlightKeys.addKey(ownHash, addedCount, carrier);
-    if (verdict.originalUse != OriginalUse.USED && request.getAction() == Action.CANCEL) {
+    if (!verdict.hasOriginalUse(OriginalUse.USED) && request.getAction() == Action.CANCEL) {
       inFlightKeys.addKey(originalHash, addedCount, inFlightKeys.getCarrier(originalHash));
     }
   }

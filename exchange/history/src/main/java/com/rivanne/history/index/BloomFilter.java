@@ -71,7 +71,8 @@ final class BloomFilter {
     BloomFilter folded = new BloomFilter(blockCount / factor * BITS_PER_BLOCK);
     for (int index = 0; index < words.length - PADDING_WORDS; index++) {
       int block = index / WORDS_PER_BLOCK / factor;
-      folded.words[PADDING_WORDS + block * WORDS_PER_BLOCK + index % WORDS_PER_BLOCK] |= words[PADDING_WORDS + index];
+      folded.words[PADDING_WORDS + block * WORDS_PER_BLOCK + index % WORDS_PER_BLOCK] |=
+          words[PADDING_WORDS + index];
     }
     return folded;
   }
