@@ -23,8 +23,8 @@ public final class OrderBook extends PriceLevels {
   // An order that has emptied this many levels is taken to be a sweep.
   private static final int FIRST_PRELOADED_LEVEL = 2;
 
-  // The absolute rank of a market order, which is in no level.
-  static final long MARKET_RANK = 1L << 61;
+  // The absolute rank of a market order, which is in no level. A record has 48 bits for a rank.
+  static final long MARKET_RANK = 1L << 46;
 
   private final OrderStore orders;
 

@@ -43,12 +43,15 @@ public final class OrderStore {
   private static final int ORDER_ID = 3;
   private static final int FIRM_AND_INSTRUMENT = 4;
   private static final int CLIENT_ORDER_ID = 5;
-  // The price, negated for a sell order.
+  // The price, negated for a sell order, above the high half of the key's hash.
   private static final int RANK = 6;
-  // The total quantity, below the code of the time in force.
+  // The total quantity, below the low half of the key's hash and the code of the time in force.
   private static final int QUANTITY = 7;
   private static final int WORD_COUNT = 8;
-  private static final int TIME_IN_FORCE_SHIFT = 56;
+  private static final int HALF_HASH_BITS = 16;
+  private static final long HALF_HASH_MASK = (1L << HALF_HASH_BITS) - 1;
+  private static final int QUANTITY_BITS = 40;
+  private static final int TIME_IN_FORCE_SHIFT = QUANTITY_BITS + HALF_HASH_BITS;
 
   // Beyond this, each new order adds some records to the counts by firm.
   private static final int MAX_UNCOUNTED_ORDERS = 1 << 18;
@@ -116,9 +119,8 @@ public final class OrderStore {
   public void setClientOrderId(int order, ClientOrderId clientOrderId) {
     long[] page = records.getWritablePage(order);
     int offset = getOffset(order);
-    removeKey(order, page[offset + FIRM_AND_INSTRUMENT], page[offset + CLIENT_ORDER_ID]);
-    page[offset + CLIENT_ORDER_ID] =
-        addKey(order, page[offset + FIRM_AND_INSTRUMENT], clientOrderId);
+    removeKey(order, page, offset);
+    addKey(order, page, offset, clientOrderId);
   }
 
   public int getOrderCount() {
@@ -317,7 +319,7 @@ public final class OrderStore {
 
   /** Returns the total quantity, fills included. */
   public long getQuantity(int order) {
-    return getWord(order, QUANTITY) & ((1L << TIME_IN_FORCE_SHIFT) - 1);
+    return getWord(order, QUANTITY) & ((1L << QUANTITY_BITS) - 1);
   }
 
   public long getRemainingQuantity(int order) {
@@ -404,10 +406,9 @@ public final class OrderStore {
     page[offset + REMAINING_QUANTITY] = remainingQuantity;
     page[offset + ORDER_ID] = orderId;
     page[offset + FIRM_AND_INSTRUMENT] = packInts(request.getFirm(), request.getInstrumentId());
-    page[offset + RANK] = rank;
+    page[offset + RANK] = rank << HALF_HASH_BITS;
     page[offset + QUANTITY] = request.getQuantity();
-    page[offset + CLIENT_ORDER_ID] =
-        addKey(order, page[offset + FIRM_AND_INSTRUMENT], request.getClientOrderId());
+    addKey(order, page, offset, request.getClientOrderId());
     orderCount++;
     setSessionId(order, NO_SESSION);
     if (firmIndex != null && !firmIndex.offerOrder(order, request.getFirm())) {
@@ -428,11 +429,12 @@ public final class OrderStore {
   }
 
   void setTimeInForce(int order, TimeInForce value) {
-    setWord(order, QUANTITY, getQuantity(order) | ((long) value.getCode() << TIME_IN_FORCE_SHIFT));
+    long otherBits = getWord(order, QUANTITY) & ((1L << TIME_IN_FORCE_SHIFT) - 1);
+    setWord(order, QUANTITY, otherBits | ((long) value.getCode() << TIME_IN_FORCE_SHIFT));
   }
 
   long getRank(int order) {
-    return getWord(order, RANK);
+    return getWord(order, RANK) >> HALF_HASH_BITS;
   }
 
   int getPrevious(int order) {
@@ -464,7 +466,7 @@ public final class OrderStore {
   void deleteOrder(int order) {
     long[] page = records.getPage(order);
     int offset = getOffset(order);
-    removeKey(order, page[offset + FIRM_AND_INSTRUMENT], page[offset + CLIENT_ORDER_ID]);
+    removeKey(order, page, offset);
     if (order < countedHandleLimit) {
       firmOrderCounts.decrementCount(getFirm(order));
     }
@@ -481,7 +483,7 @@ public final class OrderStore {
     setPrevious(order, newHandles[source.getPrevious(sourceOrder)]);
     setNext(order, newHandles[source.getNext(sourceOrder)]);
     ClientOrderId id = source.loadClientOrderId(sourceOrder, storedId);
-    setWord(order, CLIENT_ORDER_ID, addKey(order, getWord(order, FIRM_AND_INSTRUMENT), id));
+    addKey(order, records.getWritablePage(order), getOffset(order), id);
     setSessionId(order, source.getSessionId(sourceOrder));
     return order;
   }
@@ -525,16 +527,21 @@ public final class OrderStore {
             : clientOrderIds.loadId(idReference, storedId).equals(clientOrderId));
   }
 
-  /** Returns the reference that the record must hold for {@code clientOrderId}. */
-  private long addKey(int order, long firmAndInstrument, ClientOrderId clientOrderId) {
-    keyIndex.addEntry(hashKey(firmAndInstrument, clientOrderId), order);
-    return clientOrderIds.storeId(clientOrderId);
+  /** Stores {@code id} and its hash in the record at {@code offset}, whose other fields are set. */
+  private void addKey(int order, long[] page, int offset, ClientOrderId id) {
+    int hash = hashKey(page[offset + FIRM_AND_INSTRUMENT], id);
+    page[offset + RANK] = (page[offset + RANK] & ~HALF_HASH_MASK) | (hash >>> HALF_HASH_BITS);
+    page[offset + QUANTITY] =
+        (page[offset + QUANTITY] & ~(HALF_HASH_MASK << QUANTITY_BITS))
+            | ((hash & HALF_HASH_MASK) << QUANTITY_BITS);
+    page[offset + CLIENT_ORDER_ID] = clientOrderIds.storeId(id);
+    keyIndex.addEntry(hash, order);
   }
 
-  private void removeKey(int order, long firmAndInstrument, long idReference) {
-    keyIndex.removeEntry(
-        hashKey(firmAndInstrument, clientOrderIds.loadId(idReference, storedId)), order);
-    clientOrderIds.releaseId(idReference);
+  private void removeKey(int order, long[] page, int offset) {
+    long lowHalf = (page[offset + QUANTITY] >>> QUANTITY_BITS) & HALF_HASH_MASK;
+    keyIndex.removeEntry((int) ((page[offset + RANK] << HALF_HASH_BITS) | lowHalf), order);
+    clientOrderIds.releaseId(page[offset + CLIENT_ORDER_ID]);
   }
 
   private int hashKey(long firmAndInstrument, ClientOrderId clientOrderId) {

@@ -3,8 +3,10 @@ package com.rivanne.matching.book;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,34 @@ class OrderStoreTest {
 
     assertThat(IntStream.rangeClosed(1, FIRM_COUNT).map(orders::getOrderCount).toArray())
         .isEqualTo(expectedCounts);
+  }
+
+  /** The price, the quantity and the time in force share two words with the key's hash. */
+  @Test
+  void shouldKeepTheLargestTermsWhenTheKeyChanges() {
+    OrderStore orders = new OrderStore(1);
+    OrderBook book = new OrderBook(orders, 1);
+    OrderRequest request =
+        new OrderRequest()
+            .setFirm(1)
+            .setTimeInForce(TimeInForce.IOC)
+            .setPrice(Limits.MAX_PRICE)
+            .setQuantity(Limits.MAX_QUANTITY);
+    for (int id = 1; id <= 1000; id++) {
+      Side side = Side.fromCode(id % 2);
+      request.setSide(side).getClientOrderId().setNumber(id);
+      int order = book.addAuctionOrder(id, request, 2);
+      ClientOrderId newId = ClientOrderId.of("order-" + id);
+      orders.setClientOrderId(order, newId);
+      book.reduceOrder(order, 1);
+
+      assertThat(orders.findOrder(1, 0, newId)).isEqualTo(order);
+      assertThat(orders.getSide(order)).isEqualTo(side);
+      assertThat(orders.getPrice(order)).isEqualTo(Limits.MAX_PRICE);
+      assertThat(orders.getQuantity(order)).isEqualTo(Limits.MAX_QUANTITY - 1);
+      assertThat(orders.getTimeInForce(order)).isEqualTo(TimeInForce.IOC);
+      book.cancelOrder(order);
+    }
   }
 
   @Test
