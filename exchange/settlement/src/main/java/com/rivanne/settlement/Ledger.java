@@ -1,5 +1,6 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.schedule.ScheduleState;
 import com.rivanne.cluster.EpochHash;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.credential.CredentialTable;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * range, or whose rows differ from the shards' digests.
  */
 public final class Ledger {
-  private static final int SNAPSHOT_VERSION = 5;
+  private static final int SNAPSHOT_VERSION = 6;
 
   private final Consumer<SettledEpoch> epochConsumer;
   private final NavigableMap<Integer, FillTotals> totalsByShard = new TreeMap<>();
@@ -42,6 +43,7 @@ public final class Ledger {
   // Covers the state after each entry since the start of cluster version 2.
   private long digest;
   private ClientAccess access = ClientAccess.INITIAL;
+  private ScheduleState tradingSchedule = ScheduleState.INITIAL;
   private long settledEpoch;
   private long rebuildEpoch;
   private long minReadableEpoch;
@@ -89,6 +91,10 @@ public final class Ledger {
 
   public ClientAccess getAccess() {
     return access;
+  }
+
+  public ScheduleState getTradingSchedule() {
+    return tradingSchedule;
   }
 
   public TradingCalendar getCalendar() {
@@ -146,6 +152,10 @@ public final class Ledger {
     digest = BitMixer.extendDigest(digest, getCalendar().getOpenDay());
     digest = BitMixer.extendDigest(digest, schedule.closeEpoch());
     digest = BitMixer.extendDigest(digest, schedule.archivedDay());
+    if (tradingSchedule.choice().revision() > 0) {
+      digest = BitMixer.extendDigest(digest, tradingSchedule.choice().revision());
+      digest = BitMixer.extendDigest(digest, tradingSchedule.getStepNumber());
+    }
   }
 
   private @Nullable String changeState(long term, LedgerEntry entry) {
@@ -174,6 +184,14 @@ public final class Ledger {
         staged = new StagedEpoch(0, 0);
         yield null;
       }
+      case LedgerEntry.ChangeSchedule(var change, long timeMs) -> {
+        tradingSchedule = tradingSchedule.applyChange(change, timeMs);
+        yield null;
+      }
+      case LedgerEntry.TakeScheduleStep(long revision, long previousStepNumber, var next) -> {
+        tradingSchedule = tradingSchedule.applyStep(revision, previousStepNumber, next);
+        yield null;
+      }
       case LedgerEntry.ChangeDay change -> {
         calendar.applyCommand(change.command(), settledEpoch);
         yield null;
@@ -190,6 +208,7 @@ public final class Ledger {
     access.writeTo(header);
     header.writeVarLong(rebuildEpoch);
     header.writeVarLong(minReadableEpoch);
+    tradingSchedule.writeTo(header);
     header.writeVarLong(settledEpoch);
     hash.writeTo(header);
     header.writeVarInt(totalsByShard.size());
@@ -223,6 +242,9 @@ public final class Ledger {
     if (snapshotVersion >= 5) {
       ledger.rebuildEpoch = reader.readVarLong();
       ledger.minReadableEpoch = reader.readVarLong();
+    }
+    if (snapshotVersion >= 6) {
+      ledger.tradingSchedule = ScheduleState.readFrom(reader);
     }
     ledger.settledEpoch = reader.readVarLong();
     ledger.hash = EpochHash.readFrom(reader);

@@ -1,5 +1,7 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.schedule.ScheduleProgress;
+import com.rivanne.cluster.schedule.ScheduleChange;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.ledger.FillRange;
@@ -43,6 +45,8 @@ public sealed interface LedgerEntry {
       case ChangeAccess.TYPE -> new ChangeAccess(ClientAccess.readFrom(reader));
       case RaiseVersion.TYPE -> new RaiseVersion(reader.readVarInt());
       case Rebuild.TYPE -> new Rebuild(reader.readVarLong(), reader.readVarLong());
+      case ChangeSchedule.TYPE -> new ChangeSchedule(ScheduleChange.readFrom(reader), reader.readVarLong());
+      case TakeScheduleStep.TYPE -> TakeScheduleStep.readFields(reader);
       default -> throw new MalformedDataException("unknown ledger entry type " + type);
     };
   }
@@ -140,6 +144,45 @@ public sealed interface LedgerEntry {
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
       ListCodec.writeList(writer, changes, CredentialChange::writeTo);
+    }
+  }
+
+  /**
+   * Sets or clears the trading schedule.
+   *
+   * @param timeMs the leader's Unix time
+   */
+  record ChangeSchedule(ScheduleChange change, long timeMs) implements LedgerEntry {
+    private static final int TYPE = 8;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      change.writeTo(writer);
+      writer.writeVarLong(timeMs);
+    }
+  }
+
+  /** Takes the next step, unless the schedule's revision or its latest step has changed. */
+  record TakeScheduleStep(long revision, long previousStepNumber, ScheduleProgress next) implements LedgerEntry {
+    private static final int TYPE = 9;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLong(revision);
+      writer.writeVarLong(previousStepNumber);
+      ScheduleProgress.writeNullable(writer, next);
+    }
+
+    private static TakeScheduleStep readFields(ByteReader reader) {
+      long revision = reader.readVarLong();
+      long previousStepNumber = reader.readVarLong();
+      ScheduleProgress next = ScheduleProgress.readNullable(reader);
+      if (next == null) {
+        throw new MalformedDataException("no step follows previousStepNumber " + previousStepNumber);
+      }
+      return new TakeScheduleStep(revision, previousStepNumber, next);
     }
   }
 }

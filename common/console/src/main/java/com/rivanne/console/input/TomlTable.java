@@ -1,5 +1,8 @@
 package com.rivanne.console.input;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
@@ -27,11 +30,15 @@ public final class TomlTable {
 
   /** Reads the root table, whose {@code version} key must be {@code expectedVersion}. */
   public static TomlTable readFile(Path file, int expectedVersion) throws IOException {
+    return parseText(readText(file), file, expectedVersion);
+  }
+
+  public static String readText(Path file) throws IOException {
     if (Files.size(file) > MAX_FILE_BYTES) {
       throw new InputException(file + " is larger than " + MAX_FILE_BYTES + " bytes");
     }
     try {
-      return parseText(Files.readString(file), file, expectedVersion);
+      return Files.readString(file);
     } catch (CharacterCodingException exception) {
       throw new InputException(file + " is not UTF-8 text", exception);
     }
@@ -39,19 +46,33 @@ public final class TomlTable {
 
   /** Like {@link #readFile}, as if {@code file} held {@code text}. */
   public static TomlTable parseText(String text, Path file, int expectedVersion) {
-    TomlTable root;
-    try {
-      root =
-          new TomlTable(
-              new TomlMapper().readTree(text.replaceFirst("^\\uFEFF", "")), file.toString());
-    } catch (JsonProcessingException exception) {
-      throw new InputException(describeSyntaxError(text, file, exception), exception);
-    }
+    TomlTable root = parseText(text, file);
     int version = root.getInt("version", 0, Integer.MAX_VALUE);
     if (version != expectedVersion) {
       throw root.createError("expected version " + expectedVersion + ", found " + version);
     }
     return root;
+  }
+
+  /** Returns the root table of a file that needs no {@code version} key. */
+  public static TomlTable parseText(String text, Path file) {
+    try {
+      return new TomlTable(new TomlMapper().readTree(text.replaceFirst("^\\uFEFF", "")), file.toString());
+    } catch (JsonProcessingException exception) {
+      throw new InputException(describeSyntaxError(text, file, exception), exception);
+    }
+  }
+
+  /** Returns this table with each of its own keys replaced by {@code normalizer}'s result. */
+  public TomlTable normalizeKeys(UnaryOperator<String> normalizer) {
+    ObjectNode normalized = JsonNodeFactory.instance.objectNode();
+    for (var property : table.properties()) {
+      String key = normalizer.apply(property.getKey());
+      if (normalized.replace(key, property.getValue()) != null) {
+        throw createError("key '" + property.getKey() + "' repeats " + key);
+      }
+    }
+    return new TomlTable(normalized, location);
   }
 
   /** Refuses any other key, which is most likely misspelled. */
@@ -88,7 +109,16 @@ public final class TomlTable {
 
   /** {@code parser} may throw {@link InputException} or {@link IllegalArgumentException}. */
   public <T> T parseString(String key, Function<String, T> parser) {
-    String text = getString(key);
+    return parseValue(key, getString(key), parser);
+  }
+
+  /** As {@link #parseString}, for each string of an array, or for a single one. */
+  public <T> List<T> parseStrings(String key, Function<String, T> parser) {
+    List<String> texts = table.path(key).isTextual() ? List.of(getString(key)) : getStrings(key);
+    return texts.stream().map(text -> parseValue(key, text, parser)).toList();
+  }
+
+  private <T> T parseValue(String key, String text, Function<String, T> parser) {
     try {
       return parser.apply(text);
     } catch (InputException | IllegalArgumentException exception) {

@@ -19,6 +19,8 @@ public sealed interface LedgerMessage
         CalendarResponse,
         CredentialsRequest,
         CredentialsResponse,
+        ScheduleRequest,
+        ScheduleResponse,
         EpochsArchived {
   int VERSION = 1;
 
@@ -49,6 +51,8 @@ public sealed interface LedgerMessage
       case CalendarResponse.TYPE -> CalendarResponse.readFields(frame);
       case CredentialsRequest.TYPE -> CredentialsRequest.readFields(frame);
       case CredentialsResponse.TYPE -> CredentialsResponse.readFields(frame);
+      case ScheduleRequest.TYPE -> ScheduleRequest.readFields(frame);
+      case ScheduleResponse.TYPE -> ScheduleResponse.readFields(frame);
       case EpochsArchived.TYPE -> EpochsArchived.readFields(frame);
       default -> throw new MalformedDataException("unknown ledger message type " + type);
     };

@@ -1,5 +1,7 @@
 package com.rivanne.node.ledger;
 
+import com.rivanne.node.clock.ClusterClock;
+import java.util.function.Supplier;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.settlement.LedgerConfig;
 import com.rivanne.transport.EventLoop;
@@ -11,6 +13,7 @@ import java.util.concurrent.Executor;
  * The parts of a ledger node that outlive its state machines and terms.
  *
  * @param nettingWorker folds deltas and builds chunks, so that the loop is free for Raft
+ * @param clock starts to sample the peers at its first use, which only a trading schedule needs
  */
 record LedgerContext(
     EventLoop loop,
@@ -19,4 +22,5 @@ record LedgerContext(
     GatewayProber gateways,
     LedgerConfig config,
     List<Credential> initialCredentials,
-    UUID clusterId) {}
+    UUID clusterId,
+    Supplier<ClusterClock> clock) {}

@@ -1,5 +1,6 @@
 package com.rivanne.node.ledger;
 
+import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.replication.Replica;
@@ -28,6 +29,7 @@ final class LedgerLeader implements SettlementLink.Listener {
   private final long term;
   private final EpochProposer proposer;
   private final DeltaCollector collector;
+  private final ScheduleRunner scheduleRunner;
   private final DeferredTask advanceTask;
   private long cutEpoch;
   private long nextCutAtNs;
@@ -43,12 +45,17 @@ final class LedgerLeader implements SettlementLink.Listener {
     term = replica.getTerm();
     proposer = new EpochProposer(context, replica, ledger.getSettledEpoch());
     collector = new DeltaCollector(context, ledger, proposer);
+    scheduleRunner = new ScheduleRunner(context, replica, ledger);
     advanceTask = new DeferredTask(loop, this::advanceSettlement);
     cutEpoch = ledger.getSettledEpoch();
   }
 
   long getTerm() {
     return term;
+  }
+
+  boolean isScheduleInEffect() {
+    return scheduleRunner.isInEffect();
   }
 
   void startLeading() {
@@ -66,6 +73,7 @@ final class LedgerLeader implements SettlementLink.Listener {
 
   void onEntryApplied(long index) {
     proposer.releaseProposals(index);
+    scheduleRunner.onEntryApplied(index);
     advanceTask.requestRun();
   }
 
@@ -122,6 +130,7 @@ final class LedgerLeader implements SettlementLink.Listener {
       sendCut(link);
     }
     advanceTask.requestRun();
+    scheduleRunner.proposeDueEntry();
     // An absolute deadline keeps timer delays from accumulating. Periods that passed are skipped.
     long nowNs = loop.getTimeNs();
     long missedCutCount = Math.max(0, nowNs - nextCutAtNs) / ShardEpochs.EPOCH_DURATION_NS;
@@ -130,13 +139,14 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   private void sendCut(SettlementLink link) {
+    ScheduleProgress progress = ledger.getTradingSchedule().progress();
     link.sendMessage(
         new Cut(
             cutEpoch,
             ledger.getSettledEpoch(),
             replica.isDiskSpaceLow(),
             ledger.getCalendar().schedule(),
-            term));
+            term, progress == null ? null : progress.step()));
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.rivanne.node.ledger;
 
+import com.rivanne.node.clock.ClockExchange;
+import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
@@ -28,6 +30,7 @@ public final class LedgerRole implements StateMachineFactory {
 
   private final LedgerContext context;
   private final NetsService netsService;
+  private @Nullable ClusterClock clock;
 
   public LedgerRole(
       Host host,
@@ -46,7 +49,7 @@ public final class LedgerRole implements StateMachineFactory {
             new GatewayProber(loop),
             ledgerConfig,
             initialCredentials,
-            config.getConfig().clusterId());
+            config.getConfig().clusterId(), () -> getClock(host, config, node));
     netsService = new NetsService(loop);
     host.listen(loopIndex, ServiceId.LEDGER, netsService);
     host.listen(loopIndex, ServiceId.GATEWAY_PROBE, context.gateways());
@@ -66,5 +69,12 @@ public final class LedgerRole implements StateMachineFactory {
   public StateMachine restoreMachine(
       Replica replica, Directory retainedFiles, @Nullable ByteReader state) {
     return new LedgerStateMachine(context, netsService, replica, retainedFiles, state);
+  }
+
+  private ClusterClock getClock(Host host, ClusterView cluster, NodeConfig node) {
+    if (clock == null) {
+      clock = ClockExchange.startSampling(host, cluster, node.id());
+    }
+    return clock;
   }
 }

@@ -1,5 +1,9 @@
 package com.rivanne.node.ledger;
 
+import java.util.concurrent.TimeUnit;
+import com.rivanne.cluster.schedule.ScheduleChange;
+import com.rivanne.cluster.ledger.ScheduleResponse;
+import com.rivanne.cluster.ledger.ScheduleRequest;
 import com.rivanne.cluster.ledger.BalancesRequest;
 import com.rivanne.cluster.ledger.CalendarRequest;
 import com.rivanne.cluster.ledger.CalendarResponse;
@@ -108,6 +112,17 @@ final class LedgerStateMachine implements StateMachine {
     readSettledEpoch(
         request.requestId(),
         head -> callback.accept(new CalendarResponse(head, ledger.getCalendarWithPendingClose())));
+  }
+
+  /** Answers with the schedule. The operator repeats a change until the answer shows it. */
+  void readSchedule(ScheduleRequest request, Consumer<LedgerMessage> callback) {
+    ScheduleChange change = request.change();
+    if (change != null && leader != null && ledger.getTradingSchedule().isApplicable(change)) {
+      long timeUs = context.clock().get().getStampTimeUs(context.loop());
+      replica.proposeEntry(new LedgerEntry.ChangeSchedule(change, TimeUnit.MICROSECONDS.toMillis(timeUs)).toPayload());
+    }
+    replica.confirmRead(
+        confirmed -> callback.accept(new ScheduleResponse(request.requestId(), confirmed, ledger.getTradingSchedule(), leader != null && leader.isScheduleInEffect())));
   }
 
   @Override

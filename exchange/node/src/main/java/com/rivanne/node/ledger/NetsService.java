@@ -1,5 +1,6 @@
 package com.rivanne.node.ledger;
 
+import com.rivanne.cluster.ledger.ScheduleRequest;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.BalancesRequest;
@@ -99,6 +100,14 @@ final class NetsService implements Acceptor {
           }
           pendingConfirmationCount++;
           stateMachine.readCalendar(request, this::onReadConfirmed);
+        }
+        case ScheduleRequest request -> {
+          if (request.change() != null) {
+            OperatorAccess.requireOperator(connection, "a change of the schedule");
+            OperatorAccess.logAction(connection, "schedule", request.change());
+          }
+          pendingConfirmationCount++;
+          stateMachine.readSchedule(request, this::onReadConfirmed);
         }
         case CredentialsRequest request -> {
           if (request.change() != null) {

@@ -1,5 +1,6 @@
 package com.rivanne.node.matching;
 
+import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.recovery.RecoveryTarget;
@@ -243,6 +244,23 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   public boolean proposeSeal(long throughEpoch, long settledEpoch, DaySchedule schedule) {
     byte[] payload = ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch, schedule);
     return replica.proposeEntry(addTime(payload)) != Replica.NOT_PROPOSED;
+  }
+
+  @Override
+  public long getScheduleStep() {
+    return state.getAuctions().getScheduleStep();
+  }
+
+  @Override
+  public boolean hasEndingAuctions() {
+    return state.getAuctions().hasUnfinishedStep();
+  }
+
+  @Override
+  public boolean proposeScheduleStep(RunScheduleStep step) {
+    return state.isConfigured()
+        && state.getClusterVersion() >= ClusterVersions.V5
+        && replica.proposeEntry(addTime(ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, step))) != Replica.NOT_PROPOSED;
   }
 
   private byte[] addTime(byte[] payload) {

@@ -1,5 +1,7 @@
 package com.rivanne.node.sealing;
 
+import org.jspecify.annotations.Nullable;
+import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.replication.Replica;
@@ -8,7 +10,7 @@ import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.EventLoop;
 
 /**
- * Decides when one shard's leader proposes a seal, and through which epoch. Owned by the shard's
+ * Decides when one shard's leader proposes a seal, and through which epoch, and passes on the steps of the trading schedule. Owned by the shard's
  * event loop.
  *
  * <p>While cuts arrive, the target is the last cut. After a grace period without one, it is the
@@ -31,6 +33,8 @@ final class SealPacer {
   private long proposedTerm;
   private long proposedThroughEpoch;
   private long proposedSettledEpoch;
+  private long proposedStepTerm;
+  private long proposedStepNumber;
   private boolean checkingRollback;
 
   SealPacer(SealableShard shard, EventLoop loop) {
@@ -45,6 +49,7 @@ final class SealPacer {
     }
     recordCut(cut, loop.getTimeNs());
     proposeSealIfDue(cut.settledEpoch(), cut.schedule());
+    proposeStepIfDue(cut.step());
   }
 
   /** Takes the pace from a cut that arrived at {@code receiptTimeNs}. */
@@ -85,6 +90,19 @@ final class SealPacer {
     if (due && shard.proposeSeal(throughEpoch, settledEpoch, schedule)) {
       proposedThroughEpoch = Math.max(proposedThroughEpoch, throughEpoch);
       proposedSettledEpoch = Math.max(proposedSettledEpoch, settledEpoch);
+    }
+  }
+
+  /** Every cut repeats the step, so a new leader proposes one that its predecessor has missed. */
+  private void proposeStepIfDue(@Nullable RunScheduleStep step) {
+    Replica replica = shard.getReplica();
+    if (step != null
+        && replica.isLeader()
+        && step.step() > shard.getScheduleStep()
+        && (proposedStepTerm != replica.getTerm() || step.step() > proposedStepNumber)
+        && shard.proposeScheduleStep(step)) {
+      proposedStepTerm = replica.getTerm();
+      proposedStepNumber = step.step();
     }
   }
 

@@ -1,5 +1,6 @@
 package com.rivanne.node.sealing;
 
+import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.ShardEpochs;
@@ -22,4 +23,19 @@ public interface SealableShard {
    * @return false if the replica refused the proposal
    */
   boolean proposeSeal(long throughEpoch, long settledEpoch, DaySchedule schedule);
+
+  /** Returns the number of the trading schedule's latest applied step, or 0. */
+  default long getScheduleStep() {
+    return 0;
+  }
+
+  /** Returns whether an opening or closing auction is due to end, and has not uncrossed yet. */
+  default boolean hasEndingAuctions() {
+    return false;
+  }
+
+  /** Returns false if the replica refused the proposal, or cannot apply it yet. */
+  default boolean proposeScheduleStep(RunScheduleStep step) {
+    return false;
+  }
 }

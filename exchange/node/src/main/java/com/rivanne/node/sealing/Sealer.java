@@ -135,7 +135,7 @@ public final class Sealer {
     ShardStatus getStatus() {
       Replica replica = shard.getReplica();
       return new ShardStatus(
-          replica.getGroupId(), shard.getEpochs().getSealedEpoch(), replica.getVoterIds());
+          replica.getGroupId(), shard.getEpochs().getSealedEpoch(), replica.getVoterIds(), shard.getScheduleStep(), shard.hasEndingAuctions());
     }
   }
 

@@ -1,5 +1,8 @@
 package com.rivanne.node.sealing;
 
+import com.rivanne.cluster.schedule.ScheduleProgress;
+import org.jspecify.annotations.Nullable;
+import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
@@ -42,7 +45,7 @@ public sealed interface SettlementMessage {
               frame.readVarLong(),
               frame.readBoolean(),
               DaySchedule.readFrom(frame),
-              frame.readVarLong());
+              frame.readVarLong(), ScheduleProgress.readNullableStep(frame));
       case LoopStatus.TYPE -> new LoopStatus(ListCodec.readList(frame, ShardStatus::readFrom));
       case CutRefusal.TYPE -> new CutRefusal(frame.readVarLong());
       case Probe.TYPE -> new Probe();
@@ -71,13 +74,14 @@ public sealed interface SettlementMessage {
    * @param ledgerSpaceLow whether shards must refuse new orders, whose nets would not fit
    * @param schedule the ledger's as of {@code settledEpoch}; the two always travel together
    * @param ledgerTerm the sender's Raft term
+   * @param step the trading schedule's latest committed step, or null
    */
   record Cut(
       long throughEpoch,
       long settledEpoch,
       boolean ledgerSpaceLow,
       DaySchedule schedule,
-      long ledgerTerm)
+      long ledgerTerm, @Nullable RunScheduleStep step)
       implements SettlementMessage {
     private static final int TYPE = 1;
 
@@ -89,6 +93,7 @@ public sealed interface SettlementMessage {
       writer.writeBoolean(ledgerSpaceLow);
       schedule.writeTo(writer);
       writer.writeVarLong(ledgerTerm);
+      ScheduleProgress.writeNullableStep(writer, step);
     }
   }
 
@@ -108,19 +113,26 @@ public sealed interface SettlementMessage {
     }
   }
 
-  /** The last epoch that a replica has sealed, and the voters of its latest membership. */
-  record ShardStatus(int shard, long sealedEpoch, List<Integer> voterIds) {
+  /**
+   * The last epoch that a replica has sealed, and the voters of its latest membership.
+   *
+   * @param scheduleStep the latest step of the trading schedule that it has applied
+   * @param endingAuctions whether an opening or closing auction still waits for its random end
+   */
+  record ShardStatus(int shard, long sealedEpoch, List<Integer> voterIds, long scheduleStep, boolean endingAuctions) {
     private static ShardStatus readFrom(ByteReader reader) {
       return new ShardStatus(
           reader.readVarInt(),
           reader.readVarLong(),
-          ListCodec.readList(reader, ByteReader::readVarInt));
+          ListCodec.readList(reader, ByteReader::readVarInt), reader.readVarLong(), reader.readBoolean());
     }
 
     private void writeTo(ByteWriter writer) {
       writer.writeVarInt(shard);
       writer.writeVarLong(sealedEpoch);
       ListCodec.writeList(writer, voterIds, (nodeId, output) -> output.writeVarInt(nodeId));
+      writer.writeVarLong(scheduleStep);
+      writer.writeBoolean(endingAuctions);
     }
   }
 

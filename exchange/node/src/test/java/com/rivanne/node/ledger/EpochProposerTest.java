@@ -27,7 +27,7 @@ class EpochProposerTest {
     EventLoop loop = simulator.startClient(1).getEventLoop(0);
     var context =
         new LedgerContext(
-            loop, Runnable::run, null, null, LedgerConfig.DEFAULT, List.of(), new UUID(0, 1));
+            loop, Runnable::run, null, null, LedgerConfig.DEFAULT, List.of(), new UUID(0, 1), null);
     EpochProposer proposer = new EpochProposer(context, createLeader(), 0);
 
     proposer.closeThrough(1, List.of(), () -> Collections.nCopies(300, new byte[16 << 10]));

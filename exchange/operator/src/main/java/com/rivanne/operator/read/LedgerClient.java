@@ -1,5 +1,8 @@
 package com.rivanne.operator.read;
 
+import com.rivanne.cluster.schedule.ScheduleChange;
+import com.rivanne.cluster.ledger.ScheduleResponse;
+import com.rivanne.cluster.ledger.ScheduleRequest;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.CredentialChange;
@@ -104,6 +107,11 @@ public final class LedgerClient implements LedgerReader {
             CredentialsResponse::confirmed,
             "not the leader")
         .thenAccept(copy::applyResponse);
+  }
+
+  /** Reads the trading schedule linearizably. The leader proposes {@code change}, but does not wait for it. */
+  public CompletableFuture<ScheduleResponse> updateSchedule(@Nullable ScheduleChange change) {
+    return sendRequest(new ScheduleRequest(REQUEST_ID, change), ScheduleResponse.class, ScheduleResponse::confirmed, "not the leader");
   }
 
   /** Reads the state linearizably. The leader proposes {@code change}, but does not wait for it. */

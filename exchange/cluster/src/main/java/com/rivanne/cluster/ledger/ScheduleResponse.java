@@ -1,0 +1,28 @@
+package com.rivanne.cluster.ledger;
+
+import com.rivanne.cluster.schedule.ScheduleState;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+
+/**
+ * A replica's record of the trading schedule.
+ *
+ * @param confirmed whether the replica leads, and the read is linearizable
+ * @param inEffect whether every shard has applied the step that is due now
+ */
+public record ScheduleResponse(long requestId, boolean confirmed, ScheduleState state, boolean inEffect) implements LedgerMessage {
+  static final int TYPE = 13;
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeByte(TYPE);
+    writer.writeVarLong(requestId);
+    writer.writeBoolean(confirmed);
+    state.writeTo(writer);
+    writer.writeBoolean(inEffect);
+  }
+
+  static ScheduleResponse readFields(ByteReader reader) {
+    return new ScheduleResponse(reader.readVarLong(), reader.readBoolean(), ScheduleState.readFrom(reader), reader.readBoolean());
+  }
+}

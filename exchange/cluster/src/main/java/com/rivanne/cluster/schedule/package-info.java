@@ -1,0 +1,2 @@
+/** The trading schedule, and the state with which the ledger runs it. */
+package com.rivanne.cluster.schedule;
