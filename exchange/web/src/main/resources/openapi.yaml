@@ -198,11 +198,27 @@ paths:
   /v1/instruments:
     get:
       operationId: listInstruments
-      summary: List the instruments
+      summary: List the instruments, with their phases and prices
+      parameters:
+        - { name: search, in: query, description: "A part of the symbol, in any letter case.", schema: { type: string } }
+        - { name: state, in: query, schema: { type: string, enum: [trading, auction, halted, closed] } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 0 } }
       responses:
         "200":
-          description: Every instrument.
+          description: Every selected instrument.
           content: { application/json: { schema: { $ref: "#/components/schemas/Instruments" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/schedule:
+    get:
+      operationId: getSchedule
+      summary: Show the scheduled phase and its next changes
+      responses:
+        "200":
+          description: Without a schedule, the fields are null and the list is empty.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Schedule" } } }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
@@ -357,7 +373,7 @@ components:
         type: { type: string, enum: [limit, market], default: limit }
         time_in_force:
           type: string
-          enum: [day, ioc, fok]
+          enum: [day, ioc, fok, at_open, at_close]
           description: The default is day, or ioc for a market order.
         price: { $ref: "#/components/schemas/Decimal" }
         quantity:
@@ -512,19 +528,53 @@ components:
 
     Instruments:
       type: object
-      required: [instruments]
+      required: [instruments, state_counts]
       properties:
+        state_counts:
+          type: object
+          description: The number of instruments in each state that occurs, whatever the selection.
+          additionalProperties: { type: integer }
         instruments:
           type: array
           items:
             type: object
-            required: [symbol, tick_size, state, band_lower, band_upper]
+            required: [symbol, tick_size, state, band_lower, band_upper, auction, reference_price, opening_price, closing_price, closing_price_source]
             properties:
               symbol: { type: string }
               tick_size: { $ref: "#/components/schemas/Decimal" }
-              state: { type: string, enum: [trading, halted, unknown], description: Unknown if the shard does not answer. }
+              state: { type: string, enum: [trading, auction, halted, closed, unknown], description: Unknown if the shard does not answer. }
               band_lower: { type: [string, "null"], description: The lowest price that may trade. Null without a band. }
               band_upper: { type: [string, "null"] }
+              auction:
+                type: [object, "null"]
+                description: The running auction, which a halt suspends.
+                required: [type, indicative_price, indicative_volume, surplus, surplus_side]
+                properties:
+                  type: { type: string, enum: [opening, reopening, volatility, closing] }
+                  indicative_price: { type: [string, "null"], description: Null if nothing would trade. }
+                  indicative_volume: { type: string, description: A whole number. }
+                  surplus: { type: string, description: The quantity at that price without a counterparty. }
+                  surplus_side: { type: [string, "null"], description: buy or sell. }
+              reference_price: { type: [string, "null"] }
+              opening_price: { type: [string, "null"], description: Of the day's opening auction. }
+              closing_price: { type: [string, "null"], description: The latest one. }
+              closing_price_source: { type: [string, "null"], description: "auction, last_trade or previous_close." }
+
+    Schedule:
+      type: object
+      required: [time_zone, phase, upcoming]
+      properties:
+        time_zone: { type: [string, "null"] }
+        phase: { type: [string, "null"], description: An instrument can be in another one. }
+        upcoming:
+          type: array
+          items:
+            type: object
+            required: [phase, time, local_time]
+            properties:
+              phase: { type: string, enum: [opening_auction, trading, closing_auction, closed] }
+              time: { type: string, format: date-time }
+              local_time: { type: string }
 
     Credential:
       type: object

@@ -36,7 +36,11 @@
 /**
  * @typedef {Record<string, string | number | null>} Row
  *
+ * @typedef {{symbol: string, state: string, auction: Row | null}} Instrument
+ *
  * @typedef {object} OtherResources
+ * @property {{instruments: Instrument[], state_counts: Record<string, number>}} instruments
+ * @property {{upcoming: {phase: string, local_time: string}[]}} schedule
  * @property {Status} status
  * @property {{name: string, firms: string}} credential
  * @property {{orders: Row[], archived_through_day: number | null}} orders
@@ -47,7 +51,7 @@
  */
 
 const TOKEN_KEY = "rivanne-token";
-const POLLED_RESOURCES = new Set(["status", "credential"]);
+const POLLED_RESOURCES = new Set(["status", "credential", "instruments", "schedule"]);
 const POLL_TIMEOUT_MS = 5_000;
 const READ_TIMEOUT_MS = 30_000;
 const UNAUTHORIZED = 401;

@@ -3,18 +3,9 @@
 import { fetchResource } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { findLatestFills, MAX_FILL_COUNT } from "./fills.js";
-import { formatCount, groupDigits } from "./format.js";
+import { formatCount } from "./format.js";
+import { createTable } from "./table.js";
 
-/** @import {Row} from "./api.js" */
-
-const NUMBER_COLUMNS = new Set([
-  "closing",
-  "epoch",
-  "price",
-  "quantity",
-  "filled_quantity",
-  "remaining_quantity",
-]);
 const MAX_LIVE_ORDER_ROWS = 500;
 
 let latestLookupNumber = 0;
@@ -178,42 +169,4 @@ async function describeFills(query, { from_epoch, to_epoch }) {
  */
 function createErrorMessage(error, prefix = "") {
   return createElement("p", "error", prefix + error.message);
-}
-
-/**
- * @param {string} title
- * @param {Record<string, string>} columns the heading for each key of a row
- * @param {Row[]} rows
- * @returns {HTMLElement}
- */
-function createTable(title, columns, rows) {
-  const keys = Object.keys(columns);
-  const header = keys.map((key) =>
-    createElement("th", NUMBER_COLUMNS.has(key) ? "number" : "", columns[key]),
-  );
-  const body = rows.map((row) => keys.map((key) => createCell(key, String(row[key] ?? ""))));
-  const table = createElement(
-    "table",
-    "",
-    ...[header, ...body].map((cells) => createElement("tr", "", ...cells)),
-  );
-  return createElement(
-    "div",
-    "",
-    createElement("h3", "", title),
-    rows.length === 0
-      ? createElement("small", "", "None found")
-      : createElement("div", "rows", table),
-  );
-}
-
-/**
- * @param {string} key
- * @param {string} text
- * @returns {HTMLElement}
- */
-function createCell(key, text) {
-  return NUMBER_COLUMNS.has(key)
-    ? createElement("td", "number", groupDigits(text))
-    : createElement("td", "", text);
 }

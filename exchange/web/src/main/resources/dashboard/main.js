@@ -4,6 +4,7 @@ import { ApiError, fetchResource, getToken, setToken } from "./api.js";
 import { ClusterView, renderHealth, renderProblems } from "./cluster.js";
 import { getElement, handleSubmit } from "./dom.js";
 import { runLookup } from "./lookup.js";
+import { pollMarket, updateInstruments } from "./market.js";
 
 const POLL_INTERVAL_MS = 1000;
 const FORBIDDEN = 403;
@@ -51,7 +52,7 @@ async function updateClusterView() {
 }
 
 /**
- * A firm's credential may not read the status, so it gets only the lookup.
+ * A firm's credential may not read the status, so it gets only the lookup and the market.
  *
  * @returns {Promise<void>}
  */
@@ -91,8 +92,11 @@ addEventListener("resize", () => view.resizeCharts());
 getElement("sign-out").addEventListener("click", () => restartWithToken(""));
 handleSubmit("sign-in", ({ token }) => restartWithToken(token.trim()));
 handleSubmit("lookup", runLookup);
+handleSubmit("market-filter", updateInstruments);
+getElement("market-filter").addEventListener("input", updateInstruments);
 if (getToken() === "") {
   showPage(false);
 } else {
   await pollGateway();
+  await pollMarket();
 }

@@ -1,5 +1,7 @@
 package com.rivanne.cli;
 
+import com.rivanne.cli.schedule.ScheduleCommand;
+import com.rivanne.cli.control.AuctionCommands;
 import com.rivanne.cli.backup.BackupCommand;
 import com.rivanne.cli.backup.RestoreCommand;
 import com.rivanne.cli.control.ControlsCommand;
@@ -62,6 +64,8 @@ final class Subcommands {
           DayListCommand.class,
           AuditCommand.class,
           InstrumentCommand.class,
+          AuctionCommands.class,
+          ScheduleCommand.class,
           FirmCommand.class,
           ControlsCommand.class,
           DeployCommand.class,

@@ -58,7 +58,8 @@ public final class ControlClient {
         ControlRequest.createClosingPriceRead(shard, day), ControlResponse.ClosingPrices.class);
   }
 
-  private CompletableFuture<Outcome> submitFrom(long revision, ShardCommand command) {
+  /** As {@link #submitCommand}, for a caller that has just read {@code revision}. */
+  CompletableFuture<Outcome> submitFrom(long revision, ShardCommand command) {
     return sendRequest(new ControlRequest(shard, revision, command))
         .thenCompose(
             outcome ->

@@ -1,5 +1,6 @@
 package com.rivanne.operator.control;
 
+import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.protocol.Prices;
@@ -8,9 +9,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The halts and price bands that the shards have reported. */
+/** The phases, prices and price bands that the shards have reported. */
 public final class InstrumentStates {
   private final ShardAnswers<Outcome> answers;
+  private final Map<Integer, InstrumentStatus> statusesByInstrument = new HashMap<>();
   private final Map<Integer, PriceBand> bandsByInstrument = new HashMap<>();
 
   /** The prices are null until the band has a reference. */
@@ -25,6 +27,7 @@ public final class InstrumentStates {
     this.answers = answers;
     for (Outcome outcome : answers.values().values()) {
       outcome.bands().forEach(set -> bandsByInstrument.put(set.instrumentId(), set.band()));
+      outcome.auctions().instruments().forEach(status -> statusesByInstrument.put(status.instrumentId(), status));
     }
   }
 
@@ -36,7 +39,13 @@ public final class InstrumentStates {
     if (outcome == null) {
       return "unknown";
     }
-    return outcome.controls().getPhase(instrumentId).getLabel();
+    InstrumentStatus status = statusesByInstrument.get(instrumentId);
+    return (status == null ? outcome.controls().getPhase(instrumentId) : status.phase()).getLabel();
+  }
+
+  public MarketSummary summarizeMarket(int instrumentId) {
+    InstrumentStatus status = statusesByInstrument.get(instrumentId);
+    return status == null ? MarketSummary.EMPTY : MarketSummary.of(status);
   }
 
   public @Nullable Band findBand(int instrumentId) {

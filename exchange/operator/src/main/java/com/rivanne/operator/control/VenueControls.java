@@ -1,5 +1,7 @@
 package com.rivanne.operator.control;
 
+import com.rivanne.cluster.control.ControlResponse.ClosingPrices;
+import org.jspecify.annotations.Nullable;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
@@ -132,6 +134,24 @@ public final class VenueControls {
                   ? CompletableFuture.completedFuture(null)
                   : distributeListing(latest).thenAccept(_ -> {});
             });
+  }
+
+  /**
+   * Ends the running auctions of {@code instruments}, or of all if that is null. Each result
+   * follows the uncrosses of its shard, except for those that a halt suspends or that are still
+   * postponed after {@code timeout}.
+   */
+  public CompletableFuture<ShardAnswers<AuctionEnder.Result>> endAuctions(@Nullable List<InstrumentConfig> instruments, Duration timeout) {
+    IntStream shards = instruments == null ? streamShards() : instruments.stream().mapToInt(InstrumentConfig::shard).distinct();
+    return ShardAnswers.collectAnswers(
+        shards,
+        shard -> new AuctionEnder(clients.get(shard), session.getEventLoop(), timeout)
+            .endAuctions(listing -> listIds(instruments == null ? listing.openInstruments() : selectOpenInstruments(instruments, listing))));
+  }
+
+  /** Reads the closing prices of a day that is closed and not archived. */
+  public CompletableFuture<ShardAnswers<ClosingPrices>> readClosingPrices(int day) {
+    return ShardAnswers.collectAnswers(streamShards(), shard -> clients.get(shard).readClosingPrices(day));
   }
 
   private static boolean hasOpened(ShardListing shard, Listing listing) {

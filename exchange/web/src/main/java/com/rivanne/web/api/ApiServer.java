@@ -71,7 +71,9 @@ public final class ApiServer {
     addOperation("GET", "/v1/orders/live", new LiveOrderRoute()::listOrders);
     addOperation("GET", "/v1/fills", history::readFills);
     addOperation("GET", "/v1/statement", history::readStatement);
-    addOperation("GET", "/v1/instruments", new InstrumentRoute(peers)::listInstruments);
+    InstrumentRoute instruments = new InstrumentRoute(peers);
+    addOperation("GET", "/v1/instruments", instruments::listInstruments);
+    addOperation("GET", "/v1/schedule", instruments::describeSchedule);
     addOperation("GET", "/v1/trading-day", (_, fields) -> describeTradingDay(fields));
     addOperation("GET", "/v1/history", this::describeHistory);
     addOperation("GET", "/v1/credential", ApiServer::describeCredential);

@@ -23,7 +23,9 @@ final class StaticFiles {
           "format.js",
           "lookup.js",
           "main.js",
+          "market.js",
           "rates.js",
+          "table.js",
           "icon.svg",
           "style.css");
   private static final Map<String, String> HEADERS =

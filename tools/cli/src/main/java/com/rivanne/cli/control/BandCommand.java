@@ -61,12 +61,8 @@ final class BandCommand extends ControlCommand {
   }
 
   private @Nullable PriceBand parseBand() {
-    int basisPoints = (int) parseLimit("--percent", percent, 2, PriceBand.MAX_BASIS_POINTS);
-    long reference =
-        referencePrice == null
-            ? Prices.NONE
-            : parseLimit(
-                "--reference-price", referencePrice, Prices.DECIMAL_PLACES, Limits.MAX_PRICE);
+    int basisPoints = parsePercent("--percent", percent);
+    long reference = parseReferencePrice(referencePrice);
     boolean hasReference = reference != Prices.NONE || followsTrades;
     if (basisPoints == 0 && hasReference) {
       throw new InputException(

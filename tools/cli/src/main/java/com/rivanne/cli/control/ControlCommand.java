@@ -1,5 +1,8 @@
 package com.rivanne.cli.control;
 
+import com.rivanne.cluster.control.PriceBand;
+import com.rivanne.protocol.Prices;
+import org.jspecify.annotations.Nullable;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.cluster.ClusterConfig;
@@ -40,11 +43,31 @@ abstract class ControlCommand extends ClusterCommand {
     return ExitCode.SUCCESS;
   }
 
+  final void warnOfMissingAnswers(ShardAnswers<Outcome> answers) {
+    if (!answers.failures().isEmpty()) {
+      getErr()
+          .println(
+              "no answer from shards "
+                  + answers.failures().keySet()
+                  + ", whose states are unknown");
+    }
+  }
+
   /** Returns each shard's outcome, or throws if any shard has none. */
   static Collection<Outcome> awaitOutcomes(CompletableFuture<ShardAnswers<Outcome>> answers) {
     return answers
         .join()
         .requireAll("any other shard has applied it; " + VenueControls.REPEAT_ADVICE);
+  }
+
+  /** Returns the value of {@code --reference-price}, or {@link Prices#NONE} if it is absent. */
+  static long parseReferencePrice(@Nullable String text) {
+    return text == null ? Prices.NONE : parseLimit("--reference-price", text, Prices.DECIMAL_PLACES, Limits.MAX_PRICE);
+  }
+
+  /** Returns a percentage in units of 0.01%, or 0 for none. */
+  static int parsePercent(String option, String text) {
+    return (int) parseLimit(option, text.replaceFirst("(?<=\\d)%$", ""), 2, PriceBand.MAX_BASIS_POINTS);
   }
 
   /** Returns {@code text} in units of its last decimal place, or 0 for no limit. */

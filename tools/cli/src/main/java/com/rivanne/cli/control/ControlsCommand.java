@@ -1,5 +1,7 @@
 package com.rivanne.cli.control;
 
+import com.rivanne.cluster.control.VolatilityRanges;
+import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
@@ -24,11 +26,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Prints one row for each halt and band, and for each value of a firm control. */
+/** Prints one row for each halt, band and range, and for each value of a firm control. */
 @Command(
     name = "controls",
     description =
-        "List the halts, bands, blocks and limits in force. Exits 1 unless all shards agree.")
+        "List the halts, bands, ranges, blocks and limits in force. Exits 1 unless all shards agree.")
 public final class ControlsCommand extends ControlCommand {
   @Mixin FormatOption format = new FormatOption();
 
@@ -65,6 +67,9 @@ public final class ControlsCommand extends ControlCommand {
                       BigDecimal.valueOf(set.band().basisPoints(), 2),
                       shard.toString());
                 }
+                for (InstrumentStatus status : outcome.auctions().instruments()) {
+                  writeRanges(rows, status.ranges(), current.instruments().get(status.instrumentId()).symbol(), shard);
+                }
                 for (int id : outcome.controls().phases().keySet()) {
                   rows.writeRow(
                       outcome.controls().getPhase(id).getLabel(),
@@ -88,6 +93,15 @@ public final class ControlsCommand extends ControlCommand {
     if (shardsByRule.values().stream().anyMatch(shards -> shards.size() < config.getShardCount())) {
       throw new CommandException(
           "the shards differ, because a 'firm' command is incomplete; run that command again");
+    }
+  }
+
+  private static void writeRanges(RowWriter rows, @Nullable VolatilityRanges ranges, String symbol, Integer shard) {
+    if (ranges != null) {
+      rows.writeRow("dynamic_percent", symbol, null, BigDecimal.valueOf(ranges.dynamicBasisPoints(), 2), shard.toString());
+    }
+    if (ranges != null && ranges.staticBasisPoints() > 0) {
+      rows.writeRow("static_percent", symbol, null, BigDecimal.valueOf(ranges.staticBasisPoints(), 2), shard.toString());
     }
   }
 

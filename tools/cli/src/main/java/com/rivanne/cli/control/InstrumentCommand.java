@@ -1,5 +1,8 @@
 package com.rivanne.cli.control;
 
+import java.util.List;
+import com.rivanne.cluster.control.AuctionCommand.SetClosed;
+import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cli.common.ClusterOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
@@ -10,14 +13,17 @@ import picocli.CommandLine.Mixin;
 /** Groups the operator's commands for instruments. */
 @Command(
     name = "instrument",
-    description = "List, add, halt or resume instruments, or set their price bands.",
+    description = "List, add, halt, resume, open or close instruments, or set their bands and ranges.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ListInstrumentsCommand.class,
       AddInstrumentCommand.class,
       InstrumentCommand.HaltCommand.class,
       InstrumentCommand.ResumeCommand.class,
-      BandCommand.class
+      InstrumentCommand.OpenCommand.class,
+      InstrumentCommand.CloseCommand.class,
+      BandCommand.class,
+      VolatilityCommand.class
     })
 public final class InstrumentCommand {
   @Mixin ClusterOption cluster = new ClusterOption();
@@ -25,32 +31,34 @@ public final class InstrumentCommand {
   @Command(
       name = "halt",
       description = "Reject new orders and replaces. Resting orders stay, and can be cancelled.")
-  static final class HaltCommand extends TradingStateCommand {
-    HaltCommand() {
-      super(true);
+  static final class HaltCommand extends PhaseCommand {
+    @Override
+    ShardCommand createCommand(List<Integer> instrumentIds) {
+      return new SetHalted(instrumentIds, true);
     }
   }
 
   @Command(name = "resume", description = "End a halt.")
-  static final class ResumeCommand extends TradingStateCommand {
-    ResumeCommand() {
-      super(false);
+  static final class ResumeCommand extends PhaseCommand {
+    @Override
+    ShardCommand createCommand(List<Integer> instrumentIds) {
+      return new SetHalted(instrumentIds, false);
     }
   }
 
-  abstract static class TradingStateCommand extends ControlCommand {
-    @Mixin InstrumentSelection selection = new InstrumentSelection();
-
-    private final boolean halted;
-
-    TradingStateCommand(boolean halted) {
-      this.halted = halted;
-    }
-
+  @Command(name = "open", description = "Start continuous trading of closed instruments, without an auction.")
+  static final class OpenCommand extends PhaseCommand {
     @Override
-    void runCommand(VenueControls venue, ClusterConfig config) {
-      selection.submitCommand(venue, config, ids -> new SetHalted(ids, halted));
-      getErr().println((halted ? "halted: " : "trading: ") + selection.describeInstruments());
+    ShardCommand createCommand(List<Integer> instrumentIds) {
+      return new SetClosed(instrumentIds, false);
+    }
+  }
+
+  @Command(name = "close", description = "Close instruments that are not in an auction. Resting orders stay.")
+  static final class CloseCommand extends PhaseCommand {
+    @Override
+    ShardCommand createCommand(List<Integer> instrumentIds) {
+      return new SetClosed(instrumentIds, true);
     }
   }
 }

@@ -1,5 +1,11 @@
 package com.rivanne.cli.control;
 
+import com.rivanne.protocol.TradingPhase;
+import com.rivanne.cluster.control.InstrumentStatus;
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
@@ -16,6 +22,8 @@ import picocli.CommandLine.Parameters;
 
 /** The instruments that a command changes. */
 final class InstrumentSelection {
+  private static final int MAX_LISTED_SYMBOLS = 10;
+
   @Parameters(paramLabel = "SYMBOL", description = "The instruments.")
   List<String> symbols = new ArrayList<>();
 
@@ -27,6 +35,13 @@ final class InstrumentSelection {
    */
   Collection<Outcome> submitCommand(
       VenueControls venue, ClusterConfig config, Function<List<Integer>, ShardCommand> command) {
+    List<InstrumentConfig> instruments = resolveInstruments(config);
+    return ControlCommand.awaitOutcomes(
+        instruments == null ? venue.changeAllInstruments(command) : venue.changeInstruments(instruments, command));
+  }
+
+  /** Returns the named instruments, or null for all. */
+  @Nullable List<InstrumentConfig> resolveInstruments(ClusterConfig config) {
     if (all != symbols.isEmpty()) {
       throw new InputException("pass either symbols or --all");
     }
@@ -34,8 +49,35 @@ final class InstrumentSelection {
     List<InstrumentConfig> instruments =
         symbols.stream().map(resolver::getInstrumentId).map(config.instruments()::get).toList();
     symbols = instruments.stream().map(InstrumentConfig::symbol).toList();
-    return ControlCommand.awaitOutcomes(
-        all ? venue.changeAllInstruments(command) : venue.changeInstruments(instruments, command));
+    return all ? null : instruments;
+  }
+
+  /** Returns a line for each phase that the selected instruments have in {@code outcomes}. */
+  List<String> describePhases(Collection<Outcome> outcomes, ClusterConfig config) {
+    Map<String, List<String>> symbolsByPhase = new TreeMap<>();
+    outcomes.stream()
+        .flatMap(outcome -> outcome.auctions().instruments().stream())
+        .sorted(Comparator.comparingInt(InstrumentStatus::instrumentId))
+        .forEach(status -> {
+          String symbol = config.instruments().get(status.instrumentId()).symbol();
+          if (includesSymbol(symbol)) {
+            symbolsByPhase.computeIfAbsent(describePhase(status), _ -> new ArrayList<>()).add(symbol);
+          }
+        });
+    return symbolsByPhase.entrySet().stream()
+        .map(phase -> phase.getKey() + ": " + (symbolsByPhase.size() == 1 ? describeInstruments() : abbreviateSymbols(phase.getValue())))
+        .toList();
+  }
+
+  static String abbreviateSymbols(List<String> listed) {
+    String first = String.join(" ", listed.subList(0, Math.min(listed.size(), MAX_LISTED_SYMBOLS)));
+    return listed.size() > MAX_LISTED_SYMBOLS ? first + " and " + (listed.size() - MAX_LISTED_SYMBOLS) + " more" : first;
+  }
+
+  private static String describePhase(InstrumentStatus status) {
+    InstrumentStatus.Auction auction = status.auction();
+    String phase = status.phase().getLabel();
+    return auction != null && status.phase() == TradingPhase.AUCTION ? auction.type().getLabel() + " " + phase : phase;
   }
 
   boolean includesSymbol(String symbol) {

@@ -35,13 +35,7 @@ final class ListInstrumentsCommand extends ControlCommand {
         instrument -> listStateCells(instrument, states),
         format.getFormat(),
         getOut());
-    if (!answers.failures().isEmpty()) {
-      getErr()
-          .println(
-              "no answer from shards "
-                  + answers.failures().keySet()
-                  + ", whose states are unknown");
-    }
+    warnOfMissingAnswers(answers);
   }
 
   private static List<@Nullable Object> listStateCells(

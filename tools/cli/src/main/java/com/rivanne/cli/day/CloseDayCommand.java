@@ -1,5 +1,11 @@
 package com.rivanne.cli.day;
 
+import com.rivanne.cluster.day.TradingCalendar;
+import java.util.List;
+import com.rivanne.protocol.AuctionType;
+import com.rivanne.protocol.TradingPhase;
+import com.rivanne.cluster.control.InstrumentStatus;
+import com.rivanne.operator.control.VenueControls;
 import com.rivanne.archive.DayCommands;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.ReadTimeoutOption;
@@ -28,6 +34,8 @@ import picocli.CommandLine.Parameters;
       "Returns once that epoch is settled, which makes the day's statements final."
     })
 final class CloseDayCommand extends ClusterCommand {
+  private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(2);
+
   @Parameters(
       paramLabel = "DAY",
       description =
@@ -46,9 +54,13 @@ final class CloseDayCommand extends ClusterCommand {
     try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
       ClusterHistory cluster =
           new ClusterHistory(connection.getSession(), ReadTimeoutOption.DEFAULT);
-      int openDay = cluster.getLedger().readCalendar().join().calendar().getOpenDay();
+      TradingCalendar calendar = cluster.getLedger().readCalendar().join().calendar();
+      int openDay = calendar.getOpenDay();
       if (day < 1 || day > openDay || day == Limits.MAX_TRADING_DAY) {
         throw new InputException("day " + day + " cannot be closed; the open day is " + openDay);
+      }
+      if (day == openDay && !calendar.isClosing()) {
+        checkClosingAuctions(connection);
       }
       DayCommands commands = new DayCommands(cluster);
       EpochRange range =
@@ -72,6 +84,20 @@ final class CloseDayCommand extends ClusterCommand {
               + day
               + " is not closed yet; if 'rivanne day' shows it as closing, it closes once settlement resumes",
           e);
+    }
+  }
+
+  /** A shard that does not answer is no obstacle, because the close completes without it. */
+  private static void checkClosingAuctions(OperatorConnection connection) {
+    VenueControls venue = new VenueControls(connection.getSession(), SHARD_TIMEOUT);
+    List<InstrumentStatus> running = venue.readStates().join().values().values().stream()
+        .flatMap(outcome -> outcome.auctions().instruments().stream())
+        .filter(status -> status.phase() == TradingPhase.AUCTION && status.auction() != null && status.auction().type() == AuctionType.CLOSING)
+        .toList();
+    if (!running.isEmpty()) {
+      throw new CommandException(
+          "the closing auction of %s is running, with %d in all, and its orders would expire without trading; wait for its end, or run 'rivanne auction end'"
+              .formatted(venue.getConfig().instruments().get(running.getFirst().instrumentId()).symbol(), running.size()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.cli.load;
 
+import com.rivanne.orchestration.OperatorConnection;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -39,6 +40,8 @@ import picocli.CommandLine.Parameters;
     name = "load",
     description = "Run a workload against the cluster, and measure and verify the answers.")
 public final class LoadCommand extends ClusterCommand {
+  private static final Duration AUCTION_TIMEOUT = Duration.ofSeconds(15);
+
   @Parameters(
       paramLabel = "WORKLOAD",
       description = "open, quoting, news, normal, opening-auction or a TOML file.")
@@ -136,7 +139,7 @@ public final class LoadCommand extends ClusterCommand {
     LoadWarmUp.warmUp(
         workload,
         new CertificateFiles(getClusterDirectory()).readCredential(NodeCredential.OPERATOR_NAME));
-    LoadReport report = runWorkload(runner, workload, options);
+    LoadReport report = workload.hasOpeningAuction() ? runWithAuctions(runner, workload, options) : runWorkload(runner, workload, options);
 
     printReport(report);
     report.violations().forEach(violation -> getErr().println("verification failed: " + violation));
@@ -150,6 +153,13 @@ public final class LoadCommand extends ClusterCommand {
     return processCount == 1
         ? LoadRunner.chooseThreadCount(workload)
         : LoadRunner.chooseThreadCountForOwnHost();
+  }
+
+  private LoadReport runWithAuctions(LoadRunner runner, Workload workload, LoadOptions options) throws IOException {
+    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      var auctions = new AuctionOperator(connection.getSession(), AUCTION_TIMEOUT, getErr()::println);
+      return runWorkload(runner.withAuctions(auctions), workload, options);
+    }
   }
 
   private LoadReport runWorkload(LoadRunner runner, Workload workload, LoadOptions options)

@@ -1,5 +1,7 @@
 package com.rivanne.cli.load;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.console.CommandException;
@@ -27,7 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs a workload over real connections, on threads of its own. */
-public record LoadRunner(ClientCredential credential, int threadCount, boolean pinsLoops) {
+public record LoadRunner(ClientCredential credential, int threadCount, boolean pinsLoops, @Nullable AuctionOperator auctions) {
   // At low rates nearly every message takes a system call of its own.
   private static final double RATE_PER_THREAD = 20_000;
   // The other cores are left to a cluster on the same machine.
@@ -36,7 +38,7 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
 
   /** Creates a runner for a temporary cluster. Its loops are unpinned, like those of the nodes. */
   public LoadRunner(ClientCredential credential, int threadCount) {
-    this(credential, threadCount, /* pinsLoops= */ false);
+    this(credential, threadCount, /* pinsLoops= */ false, null);
   }
 
   static LoadRunner createForOperator(ClusterDirectory directory, int threadCount)
@@ -45,7 +47,11 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
     return new LoadRunner(
         ClientCredential.load(directory.requireCluster().getOperatorCredentialFile()),
         threadCount,
-        /* pinsLoops= */ true);
+        /* pinsLoops= */ true, null);
+  }
+
+  LoadRunner withAuctions(AuctionOperator operator) {
+    return new LoadRunner(credential, threadCount, pinsLoops, operator);
   }
 
   /** Returns a thread count that leaves a quarter of the cores to the kernel's network stack. */
@@ -74,7 +80,7 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
       BooleanSupplier stopCondition) {
     LoadRun run = new LoadRun(getClusterAccess(), workload, options);
     return runOnLoops(
-        loops -> run.start(loops, new Observer(progressListener, stopCondition, _ -> {})));
+        loops -> run.start(loops, new Observer(progressListener, stopCondition, _ -> {}, auctions)));
   }
 
   /** Waits for {@code otherCount} processes to join at {@code address}, and runs with them. */
@@ -86,7 +92,7 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
       int otherCount)
       throws IOException {
     LoadRun run = new LoadRun(getClusterAccess(), workload, options);
-    Observer observer = new Observer(progressListener, () -> false, _ -> {});
+    Observer observer = new Observer(progressListener, () -> false, _ -> {}, auctions);
     try (var host = address.openListener()) {
       var joining = JoinedProcesses.acceptProcesses(host, otherCount, options.timeout());
       return runOnLoops(loops -> joining.thenCompose(others -> run.start(loops, others, observer)));
@@ -97,7 +103,7 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
   boolean joinRun(CoordinatorAddress address, Duration timeout) {
     Observer observer =
         new Observer(
-            _ -> {}, () -> false, workload -> LoadWarmUp.warmUp(workload, address.operator()));
+            _ -> {}, () -> false, workload -> LoadWarmUp.warmUp(workload, address.operator()), null);
     try (NettyEventLoops control = address.openDialer()) {
       EventLoop controlLoop = control.getEventLoops().getFirst();
       return runOnLoops(
@@ -133,7 +139,7 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
   private record Observer(
       Consumer<LoadProgress> progressListener,
       BooleanSupplier stopCondition,
-      Consumer<Workload> joinListener)
+      Consumer<Workload> joinListener, @Nullable AuctionOperator auctions)
       implements RunObserver {
     @Override
     public void onJoined(Workload workload) {
@@ -149,6 +155,16 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
     @Override
     public void onBooksFilled() {
       System.gc();
+    }
+
+    @Override
+    public CompletableFuture<?> startAuctions(List<Integer> instrumentIds) {
+      return auctions == null ? RunObserver.super.startAuctions(instrumentIds) : auctions.startAuctions(instrumentIds);
+    }
+
+    @Override
+    public CompletableFuture<?> endAuctions(List<Integer> instrumentIds) {
+      return Objects.requireNonNull(auctions).endAuctions(instrumentIds);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package com.rivanne.cli.order;
 
+import com.rivanne.protocol.TradingPhase;
+import com.rivanne.protocol.ClosingPrice;
+import com.rivanne.protocol.AuctionIndication;
+import com.rivanne.protocol.AuctionType;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.SymbolResolver;
@@ -122,6 +126,10 @@ public final class BookCommand extends ClusterCommand {
     try (RowWriter rows = openRows(SNAPSHOT_COLUMNS)) {
       listedSymbols.forEach(symbol -> Objects.requireNonNull(snapshots.get(symbol)).writeTo(rows));
     }
+    long auctionCount = snapshots.values().stream().filter(Snapshot::isInAuction).count();
+    if (auctionCount > 0) {
+      getErr().println("books in an auction show no levels (" + auctionCount + " here); see 'rivanne auction list'");
+    }
   }
 
   private void followBooks(RivanneClient client, List<String> listedSymbols)
@@ -140,11 +148,12 @@ public final class BookCommand extends ClusterCommand {
     return format.getFormat().openRowWriter(getOut(), columns.toArray(String[]::new));
   }
 
-  private record Snapshot(String instrument, long sequence, List<PriceLevel> levels) {
+  private record Snapshot(String instrument, long sequence, boolean isInAuction, List<PriceLevel> levels) {
     static Snapshot copyOf(DepthBook book, int depth) {
       return new Snapshot(
           book.getInstrument(),
           book.getSequence(),
+          book.getState().phase() == TradingPhase.AUCTION,
           Stream.of(Side.values()).flatMap(side -> book.getLevels(side, depth).stream()).toList());
     }
 
@@ -170,6 +179,9 @@ public final class BookCommand extends ClusterCommand {
       if (!book.getState().equals(TradingState.UNRESTRICTED)) {
         onStateChange(book);
       }
+      onIndication(book);
+      onOpeningPrice(book);
+      onClosingPrice(book);
       Snapshot.copyOf(book, Integer.MAX_VALUE)
           .levels()
           .forEach(level -> onLevelChange(book, level));
@@ -178,10 +190,38 @@ public final class BookCommand extends ClusterCommand {
     @Override
     public synchronized void onStateChange(DepthBook book) {
       TradingState state = book.getState();
-      writeBookEvent(book, state.phase().getLabel(), null);
+      AuctionType auctionType = state.auctionType();
+      writeBookEvent(book, (auctionType == null ? "" : auctionType.getLabel() + "_") + state.phase().getLabel(), null);
       if (state.hasBand()) {
         writeBookEvent(book, "band_lower", Prices.toDecimal(state.lowerPrice()));
         writeBookEvent(book, "band_upper", Prices.toDecimal(state.upperPrice()));
+      }
+    }
+
+    @Override
+    public synchronized void onIndication(DepthBook book) {
+      AuctionIndication indication = book.getIndication();
+      if (indication != null && indication.hasPrice()) {
+        writeIndication(book, "indicative", null, indication.getPrice(), indication.getVolume());
+        writeIndication(book, "surplus", indication.getSurplusSide(), indication.getPrice(), indication.getSurplus());
+      } else if (indication != null) {
+        writeIndication(book, "best", Side.BUY, indication.buyPrice(), indication.buyQuantity());
+        writeIndication(book, "best", Side.SELL, indication.sellPrice(), indication.sellQuantity());
+      }
+    }
+
+    @Override
+    public synchronized void onOpeningPrice(DepthBook book) {
+      if (book.getOpeningPrice() != null) {
+        writeBookEvent(book, "opening_price", book.getOpeningPrice());
+      }
+    }
+
+    @Override
+    public synchronized void onClosingPrice(DepthBook book) {
+      ClosingPrice close = book.getClosingPrice();
+      if (close != null) {
+        writeBookEvent(book, "closing_price", Prices.toDecimal(close.price()));
       }
     }
 
@@ -211,6 +251,10 @@ public final class BookCommand extends ClusterCommand {
 
     synchronized void flushRows() {
       rows.flush();
+    }
+
+    private void writeIndication(DepthBook book, String event, @Nullable Side side, long price, long quantity) {
+      rows.writeRow(book.getInstrument(), event, book.getSequence(), Side.getLabelOrNull(side), price == Prices.NONE ? null : Prices.toDecimal(price), quantity, Timestamps.formatTime(book.getTime()));
     }
 
     private void writeBookEvent(DepthBook book, String event, @Nullable BigDecimal price) {

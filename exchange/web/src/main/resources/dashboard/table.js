@@ -1,0 +1,57 @@
+import { createElement } from "./dom.js";
+import { groupDigits } from "./format.js";
+
+/** @import {Row} from "./api.js" */
+
+const NUMBER_COLUMNS = new Set([
+  "closing",
+  "epoch",
+  "price",
+  "quantity",
+  "filled_quantity",
+  "remaining_quantity",
+  "indicative_price",
+  "indicative_volume",
+  "surplus",
+  "reference_price",
+  "opening_price",
+  "closing_price",
+]);
+
+/**
+ * @param {string} title
+ * @param {Record<string, string>} columns the heading for each key of a row
+ * @param {Row[]} rows
+ * @returns {HTMLElement}
+ */
+export function createTable(title, columns, rows) {
+  const keys = Object.keys(columns);
+  const header = keys.map((key) =>
+    createElement("th", NUMBER_COLUMNS.has(key) ? "number" : "", columns[key]),
+  );
+  const body = rows.map((row) => keys.map((key) => createCell(key, String(row[key] ?? ""))));
+  const table = createElement(
+    "table",
+    "",
+    ...[header, ...body].map((cells) => createElement("tr", "", ...cells)),
+  );
+  return createElement(
+    "div",
+    "",
+    createElement("h3", "", title),
+    rows.length === 0
+      ? createElement("small", "", "None found")
+      : createElement("div", "rows", table),
+  );
+}
+
+/**
+ * @param {string} key
+ * @param {string} text
+ * @returns {HTMLElement}
+ */
+function createCell(key, text) {
+  return NUMBER_COLUMNS.has(key)
+    ? createElement("td", "number", groupDigits(text))
+    : createElement("td", "", text);
+}
