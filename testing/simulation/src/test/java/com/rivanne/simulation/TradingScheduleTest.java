@@ -1,5 +1,6 @@
 package com.rivanne.simulation;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,12 +170,13 @@ class TradingScheduleTest {
 
   private static String summarizeEvents(List<Report> reports) {
     StringBuilder events = new StringBuilder();
+    Set<Long> continuousFills = reports.stream().filter(Report::aggressor).map(Report::fillSequence).collect(Collectors.toSet());
     Report uncross = null;
     for (Report report : reports) {
       if (report.kind() == ReportKind.ACCEPTED || report.aggressor()) {
         events.append(report.aggressor() ? 'c' : 'a');
         uncross = null;
-      } else if (report.auctionFill() && (uncross == null || uncross.epoch() != report.epoch() || uncross.price() != report.price())) {
+      } else if (report.kind() == ReportKind.FILL && !continuousFills.contains(report.fillSequence()) && (uncross == null || uncross.epoch() != report.epoch() || uncross.price() != report.price())) {
         events.append('U');
         uncross = report;
       }

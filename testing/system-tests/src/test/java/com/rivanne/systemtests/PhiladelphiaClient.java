@@ -106,7 +106,7 @@ final class PhiladelphiaClient implements AutoCloseable {
     for (int index = 0; index < fields.length; index += 2) {
       outbound.addField((Integer) fields[index]).setString(fields[index + 1].toString());
     }
-    if (type != 'A') {
+    if (type != 'A' && type != 'e') {
       outbound.addField(60).setString(connection.getCurrentTimestamp());
     }
     connection.send(outbound);

@@ -24,6 +24,7 @@ import picocli.CommandLine.Mixin;
     synopsisSubcommandLabel = "[COMMAND]",
     subcommands = {
       CloseDayCommand.class,
+      ClosingPricesCommand.class,
       ArchiveDaysCommand.class,
       VerifyArchiveCommand.class,
       RepairArchiveCommand.class
