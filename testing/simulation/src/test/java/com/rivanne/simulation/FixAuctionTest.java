@@ -1,5 +1,7 @@
 package com.rivanne.simulation;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
@@ -27,16 +29,16 @@ class FixAuctionTest extends FixScenario {
     SimulatedInitiator watcher = logOn("WATCHER", "RIVANNE-DROPCOPY", Map.of(7001, "1"));
     assertAnswers(watcher, "35=e|324=s|55=SIM0|263=1", "35=f|324=s|55=SIM0|326=17|325=N");
     expectMessages(watcher, () -> startAuction(AuctionType.OPENING), "326=21|625=opening|325=Y", "326=5|330=0|331=0");
-    expectMessages(watcher, () -> submitSell("s1", "20.02", 90), "326=5|332=20.0200|330=0|331=90");
-    expectMessages(watcher, () -> seller.sendMessage("35=D|55=SIM0|54=1|11=b1|40=2|44=20.08|38=35"), "326=5|625=opening|31=20.0200|330=35|331=90");
-    assertAnswers(watcher, "35=V|262=m|263=0|264=0|267=1|269=A|146=1|55=SIM0", "35=W|262=m|268=1");
-    assertThat(watcher.received.getLast().toString()).contains("269=A\u0001270=20.0200\u0001271=55\u0001277=Q");
-    expectMessages(watcher, this::endAuction, "326=17|31=20.0200");
+    expectMessages(watcher, () -> submitSell("s1", "20.02", 90), "326=5|332=20.02|330=0|331=90");
+    expectMessages(watcher, () -> seller.sendMessage("35=D|55=SIM0|54=1|11=b1|40=2|44=20.08|38=35"), "326=5|625=opening|31=20.02|330=35|331=90");
+    assertPriceAnswer(watcher, "262=m|263=0|264=0|267=1|269=A|146=1|55=SIM0", "35=W|262=m|268=1");
+    assertThat(watcher.received.getLast().toString()).contains("269=A\u0001270=20.02\u0001271=55\u0001277=Q");
+    expectMessages(watcher, this::endAuction, "326=17|31=20.02");
     expectMessages(watcher, () -> submitCommand(new SetHalted(List.of(0), true)), "326=2");
     expectMessages(watcher, () -> startAuction(AuctionType.CLOSING), "326=21|625=closing", "326=5|331=55");
-    expectMessages(watcher, this::endAuction, "326=18|31=20.0200");
+    expectMessages(watcher, this::endAuction, "326=18|31=20.02");
 
-    assertAnswers(watcher, "35=V|262=n|263=0|264=0|267=2|269=4|269=5|146=1|55=SIM0", "35=W|268=2");
+    assertPriceAnswer(watcher, "262=n|263=0|264=0|267=2|269=4|269=5|146=1|55=SIM0", "35=W|268=2");
     assertAnswers(watcher, "35=e|324=s|55=SIM0|263=2");
     expectMessages(watcher, () -> startAuction(AuctionType.OPENING));
   }
@@ -51,7 +53,7 @@ class FixAuctionTest extends FixScenario {
     assertAnswers(buyer, BUY + "11=low|40=2|44=19|38=5|59=7", "150=0");
     submitSell("s", "20.02", 90);
 
-    expectMessages(buyer, this::endAuction, "11=market|150=F|39=2|31=20.0200|32=20|6=20.02", "11=limit|150=F|39=2|31=20.0200|32=15|6=20.02", "11=low|150=4|58=unfilled");
+    expectMessages(buyer, this::endAuction, "11=market|150=F|39=2|31=20.02|32=20|6=20.02", "11=limit|150=F|39=2|31=20.02|32=15|6=20.02", "11=low|150=4|58=unfilled");
     assertThat(buyer.received).noneMatch(message -> message.isSetField(851));
     assertAnswers(buyer, BUY + "11=late|40=2|44=20|38=5", "150=8|103=2|58=market_closed");
     // A new connection has no cached totals, and reads the average price from the history.
@@ -74,11 +76,21 @@ class FixAuctionTest extends FixScenario {
   @Test
   void shouldRefuseBadRequests() {
     assertAnswers(buyer, "35=e|324=s|55=NOPE|263=0", "35=f|326=20|58=unknown_instrument: NOPE");
-    assertAnswers(buyer, "35=V|262=m|263=0|264=0|267=1|269=0|146=1|55=SIM0", "35=Y|262=m|281=8");
+    assertPriceAnswer(buyer, "262=m|263=0|264=0|267=1|269=0|146=1|55=SIM0", "35=Y|262=m|281=8");
     for (int index = 0; index < 8; index++) {
       assertAnswers(buyer, "35=e|55=SIM0|263=1|324=s" + index, "326=17");
     }
     assertAnswers(buyer, "35=e|55=SIM0|263=1|324=s8", "326=20|58=SIM0 has 8 open requests already");
+  }
+
+  private void assertPriceAnswer(SimulatedInitiator initiator, String body, String expected) {
+    expectMessages(initiator, () -> {
+      try {
+        initiator.sendVerbatim("V", body);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }, expected);
   }
 
   private void startAuction(AuctionType type) {

@@ -153,12 +153,12 @@ class AuctionTest {
     try (var client = new PhiladelphiaClient(address, credential, "FIX", "RIVANNE", message -> messages.add(message.toString()))) {
       client.sendMessage('e', 324, "s", 55, symbol, 263, 1);
       client.sendMessage('D', 11, "b", 55, symbol, 54, 1, 40, 2, 44, "20.08", 38, 35, 59, 2);
-      receiveMessage(client, messages, "326=5", "31=20.0200", "330=35", "331=90");
+      receiveMessage(client, messages, "326=5", "31=20.02", "330=35", "331=90");
 
       runCommand("auction end", symbol);
 
-      receiveMessage(client, messages, "150=F", "31=20.0200", "32=35");
-      receiveMessage(client, messages, "326=17", "31=20.0200");
+      receiveMessage(client, messages, "150=F", "31=20.02", "32=35");
+      receiveMessage(client, messages, "326=17", "31=20.02");
     }
   }
 

@@ -4,7 +4,7 @@ package com.rivanne.load;
 public final class LoadException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  LoadException(String message) {
+  public LoadException(String message) {
     super(message);
   }
 }
