@@ -4,3 +4,4 @@
 - [Client order IDs across trading days](ids-across-days.md)
 - [Closing and archiving a trading day](trading-day.md)
 - [Repeats across a close, by the firm's own transact times](transact-time-bounds.md)
+- [Who runs the trading schedule](trading-schedule.md)
