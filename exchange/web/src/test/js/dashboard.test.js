@@ -85,6 +85,25 @@ after(async () => {
   rmSync(clusterDirectory, { recursive: true });
 });
 
+test("shows the phases and an auction's indicative price", async () => {
+  runCommand("auction start RV0002 --type opening");
+  runCommand("instrument halt RV0003");
+  for (const terms of ["buy --price 20.08 --quantity 90", "sell --price 20.02 --quantity 35"]) {
+    runCommand(
+      `order submit --firm 9 --instrument RV0002 --side ${terms} --client-order-id`,
+      terms,
+    );
+  }
+  const page = await openPage(signInUrl.href);
+  await waitForText(page, "#phase-counts", "Trading2,398Auction1Halted1Closed0");
+  await waitForText(page, "#schedule", "no schedule");
+  await saveScreenshot(page, "market");
+  await page.getByLabel("Phase").selectOption("auction");
+  await waitForText(page, "#market-result h3", /^Instruments$/);
+  await waitForText(page, "#market-result tr", "RV0002opening auction20.08003555buy");
+  await page.close();
+});
+
 test("shows a healthy cluster, and looks up a firm and an order", async () => {
   const page = await openPage(signInUrl.href);
   await waitForText(page, "#health", "Healthy");

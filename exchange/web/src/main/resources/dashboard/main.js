@@ -24,6 +24,7 @@ async function pollGateway() {
       setToken("");
       showPage(false);
       getElement("lookup-result").replaceChildren();
+      getElement("market-result").replaceChildren();
       getElement("sign-in-error").textContent = error.message;
       return;
     }

@@ -10,7 +10,7 @@ import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.operator.control.VenueControls;
-import com.rivanne.operator.control.ScheduleClient;
+import com.rivanne.operator.schedule.ScheduleClient;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;

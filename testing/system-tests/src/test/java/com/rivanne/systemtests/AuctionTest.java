@@ -253,7 +253,7 @@ class AuctionTest {
     }
 
     @Override
-    public void onReport(Report report) {
+    public void onReport(Report report, ReportCursor cursor) {
       events.add("fill " + report.quantity() + " auction=" + report.auctionFill());
     }
   }

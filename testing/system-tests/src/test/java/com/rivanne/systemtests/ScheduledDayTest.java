@@ -75,7 +75,7 @@ class ScheduledDayTest extends UpFixture {
     commands = new Commands(directory.resolve("restored"));
     runCommand("restore", directory.resolve("backup"));
     runCommand("up");
-    runCommand("reopen");
+    runCommand("reopen --confirm");
 
     assertThat(runCommand("schedule show").stdout()).isEqualTo(shown);
     waitForMarket("RV0001,auction,opening,");

@@ -1,4 +1,4 @@
-package com.rivanne.operator.control;
+package com.rivanne.operator.schedule;
 
 import com.rivanne.cluster.ledger.ScheduleResponse;
 import com.rivanne.cluster.schedule.ScheduleChange;
