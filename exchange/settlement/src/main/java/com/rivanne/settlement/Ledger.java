@@ -1,6 +1,5 @@
 package com.rivanne.settlement;
 
-import com.rivanne.cluster.schedule.ScheduleState;
 import com.rivanne.cluster.EpochHash;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.credential.CredentialTable;
@@ -11,6 +10,7 @@ import com.rivanne.cluster.ledger.EpochSummary;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.recovery.SettlementPosition;
+import com.rivanne.cluster.schedule.ScheduleState;
 import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;

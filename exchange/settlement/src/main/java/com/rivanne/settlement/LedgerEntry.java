@@ -1,11 +1,11 @@
 package com.rivanne.settlement;
 
-import com.rivanne.cluster.schedule.ScheduleProgress;
-import com.rivanne.cluster.schedule.ScheduleChange;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.ClientAccess;
+import com.rivanne.cluster.schedule.ScheduleChange;
+import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
@@ -45,7 +45,8 @@ public sealed interface LedgerEntry {
       case ChangeAccess.TYPE -> new ChangeAccess(ClientAccess.readFrom(reader));
       case RaiseVersion.TYPE -> new RaiseVersion(reader.readVarInt());
       case Rebuild.TYPE -> new Rebuild(reader.readVarLong(), reader.readVarLong());
-      case ChangeSchedule.TYPE -> new ChangeSchedule(ScheduleChange.readFrom(reader), reader.readVarLong());
+      case ChangeSchedule.TYPE ->
+          new ChangeSchedule(ScheduleChange.readFrom(reader), reader.readVarLong());
       case TakeScheduleStep.TYPE -> TakeScheduleStep.readFields(reader);
       default -> throw new MalformedDataException("unknown ledger entry type " + type);
     };
@@ -164,7 +165,8 @@ public sealed interface LedgerEntry {
   }
 
   /** Takes the next step, unless the schedule's revision or its latest step has changed. */
-  record TakeScheduleStep(long revision, long previousStepNumber, ScheduleProgress next) implements LedgerEntry {
+  record TakeScheduleStep(long revision, long previousStepNumber, ScheduleProgress next)
+      implements LedgerEntry {
     private static final int TYPE = 9;
 
     @Override
@@ -180,7 +182,8 @@ public sealed interface LedgerEntry {
       long previousStepNumber = reader.readVarLong();
       ScheduleProgress next = ScheduleProgress.readNullable(reader);
       if (next == null) {
-        throw new MalformedDataException("no step follows previousStepNumber " + previousStepNumber);
+        throw new MalformedDataException(
+            "no step follows previousStepNumber " + previousStepNumber);
       }
       return new TakeScheduleStep(revision, previousStepNumber, next);
     }

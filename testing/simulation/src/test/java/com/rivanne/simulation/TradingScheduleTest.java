@@ -1,46 +1,45 @@
 package com.rivanne.simulation;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
+
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
-import com.rivanne.operator.control.VenueControls;
-import com.rivanne.operator.schedule.ScheduleClient;
-import com.rivanne.operator.read.LedgerClient;
-import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.schedule.SessionTimes;
 import com.rivanne.cluster.schedule.TradingSchedule;
-import com.rivanne.simulation.history.Report;
-import com.rivanne.simulation.history.Request;
-import com.rivanne.simulation.check.DayChecker;
+import com.rivanne.operator.control.VenueControls;
+import com.rivanne.operator.read.LedgerClient;
+import com.rivanne.operator.schedule.ScheduleClient;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.protocol.TradingPhase;
+import com.rivanne.simulation.check.DayChecker;
+import com.rivanne.simulation.history.Report;
+import com.rivanne.simulation.history.Request;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scheduled day under load, with faults across its boundaries. */
 class TradingScheduleTest {
@@ -68,7 +67,9 @@ class TradingScheduleTest {
     startDay(seed);
     while (getElapsedSeconds() < CLOSE + MAX_SKEW_SECONDS) {
       new FaultInjector(scenario.run, scenario.cluster).runFaults(Duration.ofSeconds(5));
-      scenario.cluster.findLostBytes().stream().filter(flip -> flip.hasDestroyedLastCopy(scenario.cluster)).forEach(BitFlip::restoreByte);
+      scenario.cluster.findLostBytes().stream()
+          .filter(flip -> flip.hasDestroyedLastCopy(scenario.cluster))
+          .forEach(BitFlip::restoreByte);
       scenario.waitUntilUp();
     }
 
@@ -81,13 +82,18 @@ class TradingScheduleTest {
     startDay(seed);
     for (ScheduleAction action : ScheduleAction.values()) {
       waitForStep(action);
-      List<SimulatedNode> leaders = scenario.cluster.getNodes().stream().filter(SimulatedNode::isLeading).toList();
+      List<SimulatedNode> leaders =
+          scenario.cluster.getNodes().stream().filter(SimulatedNode::isLeading).toList();
       leaders.forEach(SimulatedNode::losePower);
       scenario.runFor(Duration.ofSeconds(1));
       leaders.forEach(SimulatedNode::restartProcess);
-      if (action == ScheduleAction.START_OPENING_AUCTION || action == ScheduleAction.START_CLOSING_AUCTION) {
+      if (action == ScheduleAction.START_OPENING_AUCTION
+          || action == ScheduleAction.START_CLOSING_AUCTION) {
         waitForPhase(TradingPhase.AUCTION);
-        submitCrossingOrders(action == ScheduleAction.START_OPENING_AUCTION ? TimeInForce.AT_OPEN : TimeInForce.AT_CLOSE);
+        submitCrossingOrders(
+            action == ScheduleAction.START_OPENING_AUCTION
+                ? TimeInForce.AT_OPEN
+                : TimeInForce.AT_CLOSE);
       }
     }
 
@@ -112,7 +118,11 @@ class TradingScheduleTest {
   void shouldIgnoreTheFalseClockOfTheLedgersLeader() {
     startDay(5);
     waitForStep(ScheduleAction.START_TRADING);
-    SimulatedNode leader = scenario.cluster.getNodes(Role.LEDGER).stream().filter(SimulatedNode::isLeading).findFirst().orElseThrow();
+    SimulatedNode leader =
+        scenario.cluster.getNodes(Role.LEDGER).stream()
+            .filter(SimulatedNode::isLeading)
+            .findFirst()
+            .orElseThrow();
     leader.getHost().setWallClockError(Duration.ofHours(3));
 
     waitForStep(ScheduleAction.START_CLOSING_AUCTION);
@@ -126,11 +136,15 @@ class TradingScheduleTest {
     startDay(6);
     waitForPhase(TradingPhase.AUCTION);
     submitCrossingOrders(TimeInForce.DAY);
-    scenario.awaitResult(createControls().submitCommand(new SetHalted(List.of(0), true))).requireAll("halt");
+    scenario
+        .awaitResult(createControls().submitCommand(new SetHalted(List.of(0), true)))
+        .requireAll("halt");
     waitForClosedDay();
 
     assertThat(readStatuses().getFirst().phase()).isEqualTo(TradingPhase.HALTED);
-    scenario.awaitResult(createControls().submitCommand(new SetHalted(List.of(0), false))).requireAll("resume");
+    scenario
+        .awaitResult(createControls().submitCommand(new SetHalted(List.of(0), false)))
+        .requireAll("resume");
     assertThat(finishDay().get(0)).matches("a+");
   }
 
@@ -138,10 +152,26 @@ class TradingScheduleTest {
   private void startDay(long seed) {
     scenario = new Scenario(seed);
     startNs = scenario.run.getTimeNs();
-    start = Instant.EPOCH.plus(scenario.operator.getEventLoop().getWallTimeUs(), ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS);
+    start =
+        Instant.EPOCH
+            .plus(scenario.operator.getEventLoop().getWallTimeUs(), ChronoUnit.MICROS)
+            .truncatedTo(ChronoUnit.SECONDS);
     LocalTime time = LocalTime.ofInstant(start, ZoneOffset.UTC);
-    var times = new SessionTimes(time.plusSeconds(OPENING_AUCTION), time.plusSeconds(OPEN), time.plusSeconds(CLOSING_AUCTION), time.plusSeconds(CLOSE), time.plusSeconds(CLOSE));
-    var schedule = new TradingSchedule("UTC", times, new TreeSet<>(EnumSet.allOf(DayOfWeek.class)), new TreeSet<>(), new TreeMap<>(), 1);
+    var times =
+        new SessionTimes(
+            time.plusSeconds(OPENING_AUCTION),
+            time.plusSeconds(OPEN),
+            time.plusSeconds(CLOSING_AUCTION),
+            time.plusSeconds(CLOSE),
+            time.plusSeconds(CLOSE));
+    var schedule =
+        new TradingSchedule(
+            "UTC",
+            times,
+            new TreeSet<>(EnumSet.allOf(DayOfWeek.class)),
+            new TreeSet<>(),
+            new TreeMap<>(),
+            1);
     scenario.awaitResult(createScheduleClient().storeSchedule(schedule));
     assertThat(scenario.awaitResult(createScheduleClient().awaitEffect()).inEffect()).isTrue();
     assertThat(readStatuses()).allMatch(status -> status.phase() == TradingPhase.CLOSED);
@@ -159,24 +189,42 @@ class TradingScheduleTest {
     List<ClosedDay> closedDays = readCalendar().closedDays();
     List<Report> reports = scenario.liveStream.reports();
     assertThat(closedDays).hasSize(1);
-    assertThat(readStatuses()).allMatch(status -> status.phase() == TradingPhase.CLOSED && status.auction() == null);
+    assertThat(readStatuses())
+        .allMatch(status -> status.phase() == TradingPhase.CLOSED && status.auction() == null);
     DayChecker.checkExpiry(reports, List.of(closedDays.getFirst().closeEpoch()));
     assertThat(reports).allMatch(report -> report.epoch() <= closedDays.getFirst().closeEpoch());
     List<Report> scheduled = reports.subList(earlierReportCount, reports.size());
-    assertThat(scheduled).filteredOn(report -> report.kind() == ReportKind.ACCEPTED).allMatch(report -> report.timeUs() >= getEarliestTimeUs(OPENING_AUCTION));
-    assertThat(scheduled).filteredOn(report -> report.kind() == ReportKind.FILL).allMatch(report -> report.timeUs() >= getEarliestTimeUs(OPEN));
-    return scheduled.stream().collect(Collectors.groupingBy(Report::instrumentId, Collectors.collectingAndThen(Collectors.toList(), TradingScheduleTest::summarizeEvents)));
+    assertThat(scheduled)
+        .filteredOn(report -> report.kind() == ReportKind.ACCEPTED)
+        .allMatch(report -> report.timeUs() >= getEarliestTimeUs(OPENING_AUCTION));
+    assertThat(scheduled)
+        .filteredOn(report -> report.kind() == ReportKind.FILL)
+        .allMatch(report -> report.timeUs() >= getEarliestTimeUs(OPEN));
+    return scheduled.stream()
+        .collect(
+            Collectors.groupingBy(
+                Report::instrumentId,
+                Collectors.collectingAndThen(
+                    Collectors.toList(), TradingScheduleTest::summarizeEvents)));
   }
 
   private static String summarizeEvents(List<Report> reports) {
     StringBuilder events = new StringBuilder();
-    Set<Long> continuousFills = reports.stream().filter(Report::aggressor).map(Report::fillSequence).collect(Collectors.toSet());
+    Set<Long> continuousFills =
+        reports.stream()
+            .filter(Report::aggressor)
+            .map(Report::fillSequence)
+            .collect(Collectors.toSet());
     Report uncross = null;
     for (Report report : reports) {
       if (report.kind() == ReportKind.ACCEPTED || report.aggressor()) {
         events.append(report.aggressor() ? 'c' : 'a');
         uncross = null;
-      } else if (report.kind() == ReportKind.FILL && !continuousFills.contains(report.fillSequence()) && (uncross == null || uncross.epoch() != report.epoch() || uncross.price() != report.price())) {
+      } else if (report.kind() == ReportKind.FILL
+          && !continuousFills.contains(report.fillSequence())
+          && (uncross == null
+              || uncross.epoch() != report.epoch()
+              || uncross.price() != report.price())) {
         events.append('U');
         uncross = report;
       }
@@ -187,13 +235,26 @@ class TradingScheduleTest {
   private void submitCrossingOrders(TimeInForce timeInForce) {
     for (Side side : Side.values()) {
       var key = new Request.Key(1, 0, timeInForce + "-" + side);
-      scenario.submitRequest(new Request(key, Action.NEW, "", side, timeInForce, false, SelfTradePrevention.NONE, 100 * SimulatedCluster.TICK_SIZE, 5));
+      scenario.submitRequest(
+          new Request(
+              key,
+              Action.NEW,
+              "",
+              side,
+              timeInForce,
+              false,
+              SelfTradePrevention.NONE,
+              100 * SimulatedCluster.TICK_SIZE,
+              5));
     }
   }
 
   private void waitForStep(ScheduleAction action) {
     ScheduleClient client = createScheduleClient();
-    scenario.waitUntil(() -> scenario.awaitResult(client.readSchedule()).state().progress().step().action() == action);
+    scenario.waitUntil(
+        () ->
+            scenario.awaitResult(client.readSchedule()).state().progress().step().action()
+                == action);
   }
 
   private void waitForPhase(TradingPhase phase) {
@@ -205,11 +266,15 @@ class TradingScheduleTest {
   }
 
   private TradingCalendar readCalendar() {
-    return scenario.awaitResult(new LedgerClient(scenario.operator, TIMEOUT).readCalendar()).calendar();
+    return scenario
+        .awaitResult(new LedgerClient(scenario.operator, TIMEOUT).readCalendar())
+        .calendar();
   }
 
   private List<InstrumentStatus> readStatuses() {
-    return scenario.awaitResult(createControls().readStates()).requireAll("read").stream().flatMap(outcome -> outcome.auctions().instruments().stream()).toList();
+    return scenario.awaitResult(createControls().readStates()).requireAll("read").stream()
+        .flatMap(outcome -> outcome.auctions().instruments().stream())
+        .toList();
   }
 
   private VenueControls createControls() {

@@ -1,9 +1,8 @@
 package com.rivanne.cli;
 
-import com.rivanne.cli.schedule.ScheduleCommand;
-import com.rivanne.cli.control.AuctionCommands;
 import com.rivanne.cli.backup.BackupCommand;
 import com.rivanne.cli.backup.RestoreCommand;
+import com.rivanne.cli.control.AuctionCommands;
 import com.rivanne.cli.control.ControlsCommand;
 import com.rivanne.cli.control.FirmCommand;
 import com.rivanne.cli.control.InstrumentCommand;
@@ -29,6 +28,7 @@ import com.rivanne.cli.order.ReplayCommand;
 import com.rivanne.cli.recovery.RecoverCommand;
 import com.rivanne.cli.recovery.ReopenCommand;
 import com.rivanne.cli.recovery.ReplaceNodeCommand;
+import com.rivanne.cli.schedule.ScheduleCommand;
 import com.rivanne.cli.security.CredentialCommand;
 import com.rivanne.cli.security.RenewCommand;
 import com.rivanne.cli.security.RevokeCommand;

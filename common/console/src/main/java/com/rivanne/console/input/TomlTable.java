@@ -1,10 +1,9 @@
 package com.rivanne.console.input;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.rivanne.console.InputException;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A table of a TOML file. Every error is an {@link InputException} that names file and key. */
@@ -57,7 +57,8 @@ public final class TomlTable {
   /** Returns the root table of a file that needs no {@code version} key. */
   public static TomlTable parseText(String text, Path file) {
     try {
-      return new TomlTable(new TomlMapper().readTree(text.replaceFirst("^\\uFEFF", "")), file.toString());
+      return new TomlTable(
+          new TomlMapper().readTree(text.replaceFirst("^\\uFEFF", "")), file.toString());
     } catch (JsonProcessingException exception) {
       throw new InputException(describeSyntaxError(text, file, exception), exception);
     }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param change the leader proposes it if it applies; the response does not wait for its effect
  */
-public record ScheduleRequest(long requestId, @Nullable ScheduleChange change) implements LedgerMessage {
+public record ScheduleRequest(long requestId, @Nullable ScheduleChange change)
+    implements LedgerMessage {
   static final int TYPE = 12;
 
   @Override
@@ -24,6 +25,7 @@ public record ScheduleRequest(long requestId, @Nullable ScheduleChange change) i
   }
 
   static ScheduleRequest readFields(ByteReader reader) {
-    return new ScheduleRequest(reader.readVarLong(), reader.readBoolean() ? ScheduleChange.readFrom(reader) : null);
+    return new ScheduleRequest(
+        reader.readVarLong(), reader.readBoolean() ? ScheduleChange.readFrom(reader) : null);
   }
 }

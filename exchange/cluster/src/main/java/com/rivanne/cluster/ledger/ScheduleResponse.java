@@ -10,7 +10,9 @@ import com.rivanne.codec.ByteWriter;
  * @param confirmed whether the replica leads, and the read is linearizable
  * @param inEffect whether every shard has applied the step that is due now
  */
-public record ScheduleResponse(long requestId, boolean confirmed, ScheduleState state, boolean inEffect) implements LedgerMessage {
+public record ScheduleResponse(
+    long requestId, boolean confirmed, ScheduleState state, boolean inEffect)
+    implements LedgerMessage {
   static final int TYPE = 13;
 
   @Override
@@ -23,6 +25,10 @@ public record ScheduleResponse(long requestId, boolean confirmed, ScheduleState 
   }
 
   static ScheduleResponse readFields(ByteReader reader) {
-    return new ScheduleResponse(reader.readVarLong(), reader.readBoolean(), ScheduleState.readFrom(reader), reader.readBoolean());
+    return new ScheduleResponse(
+        reader.readVarLong(),
+        reader.readBoolean(),
+        ScheduleState.readFrom(reader),
+        reader.readBoolean());
   }
 }

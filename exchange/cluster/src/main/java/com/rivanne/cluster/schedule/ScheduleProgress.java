@@ -16,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param sessionDate the local date of the latest session, or null if the step follows none
  * @param day the trading day that was open for this step
  */
-public record ScheduleProgress(RunScheduleStep step, long timeMs, @Nullable LocalDate sessionDate, int day) {
+public record ScheduleProgress(
+    RunScheduleStep step, long timeMs, @Nullable LocalDate sessionDate, int day) {
   public static @Nullable ScheduleProgress readNullable(ByteReader reader) {
     RunScheduleStep step = readNullableStep(reader);
     return step == null
         ? null
-        : new ScheduleProgress(step, reader.readVarLong(), reader.readBoolean() ? TradingSchedule.readDate(reader) : null, reader.readVarInt());
+        : new ScheduleProgress(
+            step,
+            reader.readVarLong(),
+            reader.readBoolean() ? TradingSchedule.readDate(reader) : null,
+            reader.readVarInt());
   }
 
   public static void writeNullable(ByteWriter writer, @Nullable ScheduleProgress progress) {

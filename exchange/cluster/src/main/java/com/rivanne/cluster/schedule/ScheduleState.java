@@ -39,12 +39,20 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
     }
     return new ScheduleState(
         change,
-        progress == null ? null : new ScheduleProgress(progress.step(), Math.min(progress.timeMs(), timeMs + MAX_CLOCK_ERROR_MS), progress.sessionDate(), progress.day()));
+        progress == null
+            ? null
+            : new ScheduleProgress(
+                progress.step(),
+                Math.min(progress.timeMs(), timeMs + MAX_CLOCK_ERROR_MS),
+                progress.sessionDate(),
+                progress.day()));
   }
 
   /** Takes {@code next} only if it was planned from this state. */
   public ScheduleState applyStep(long revision, long previousStepNumber, ScheduleProgress next) {
-    return revision == choice.revision() && previousStepNumber == getStepNumber() ? new ScheduleState(choice, next) : this;
+    return revision == choice.revision() && previousStepNumber == getStepNumber()
+        ? new ScheduleState(choice, next)
+        : this;
   }
 
   /**
@@ -61,7 +69,8 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
     Instant time = Instant.ofEpochMilli(timeMs);
     ScheduleAction previous = progress == null ? null : progress.step().action();
     boolean isSessionOver = isSessionOver(timeMs, calendar);
-    ScheduleAction action = schedule == null ? ScheduleAction.START_TRADING : schedule.findAction(time);
+    ScheduleAction action =
+        schedule == null ? ScheduleAction.START_TRADING : schedule.findAction(time);
     if (isSessionOver) {
       action = ScheduleAction.CLOSE;
     }
@@ -69,23 +78,35 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
     if (schedule == null || action != ScheduleAction.CLOSE) {
       sessionDate = schedule == null ? null : schedule.getDate(time);
     }
-    boolean isCurrent = progress != null && action == previous && Objects.equals(sessionDate, progress.sessionDate());
+    boolean isCurrent =
+        progress != null
+            && action == previous
+            && Objects.equals(sessionDate, progress.sessionDate());
     // Orders of a new session would expire with the closing day.
     if (isCurrent || (previous == ScheduleAction.CLOSE && calendar.isClosing())) {
       return null;
     }
     // The time keeps the number above those that a restore has made the ledger forget.
-    var step = new RunScheduleStep(Math.max(getStepNumber() + 1, timeMs), action, schedule == null ? 0 : schedule.randomEndSeconds() * EPOCHS_PER_SECOND);
+    var step =
+        new RunScheduleStep(
+            Math.max(getStepNumber() + 1, timeMs),
+            action,
+            schedule == null ? 0 : schedule.randomEndSeconds() * EPOCHS_PER_SECOND);
     return new ScheduleProgress(step, timeMs, sessionDate, calendar.schedule().closingDay() + 1);
   }
 
   /** Returns the day to close once every shard has completed the latest step, or 0. */
   public int findDayToClose(long timeMs, TradingCalendar calendar) {
-    return progress != null && progress.step().action() == ScheduleAction.CLOSE && isSessionOver(timeMs, calendar) ? progress.day() : 0;
+    return progress != null
+            && progress.step().action() == ScheduleAction.CLOSE
+            && isSessionOver(timeMs, calendar)
+        ? progress.day()
+        : 0;
   }
 
   public static ScheduleState readFrom(ByteReader reader) {
-    return new ScheduleState(ScheduleChange.readFrom(reader), ScheduleProgress.readNullable(reader));
+    return new ScheduleState(
+        ScheduleChange.readFrom(reader), ScheduleProgress.readNullable(reader));
   }
 
   public void writeTo(ByteWriter writer) {
@@ -100,6 +121,7 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
         && progress != null
         && progress.sessionDate() != null
         && timeMs >= schedule.getDayCloseTime(progress.sessionDate()).toEpochMilli()
-        && (progress.step().action() != ScheduleAction.CLOSE || progress.day() >= calendar.getOpenDay());
+        && (progress.step().action() != ScheduleAction.CLOSE
+            || progress.day() >= calendar.getOpenDay());
   }
 }

@@ -14,7 +14,12 @@ import java.util.Map;
  *
  * @param dayClose the earliest time at which the trading day closes and its orders expire
  */
-public record SessionTimes(LocalTime openingAuction, LocalTime open, LocalTime closingAuction, LocalTime close, LocalTime dayClose) {
+public record SessionTimes(
+    LocalTime openingAuction,
+    LocalTime open,
+    LocalTime closingAuction,
+    LocalTime close,
+    LocalTime dayClose) {
   public SessionTimes {
     checkOrder("opening_auction", openingAuction, "open", open);
     checkOrder("open", open, "close", close);
@@ -41,7 +46,8 @@ public record SessionTimes(LocalTime openingAuction, LocalTime open, LocalTime c
   }
 
   static SessionTimes readFrom(ByteReader reader) {
-    return new SessionTimes(readTime(reader), readTime(reader), readTime(reader), readTime(reader), readTime(reader));
+    return new SessionTimes(
+        readTime(reader), readTime(reader), readTime(reader), readTime(reader), readTime(reader));
   }
 
   void writeTo(ByteWriter writer) {
@@ -54,10 +60,12 @@ public record SessionTimes(LocalTime openingAuction, LocalTime open, LocalTime c
     return LocalTime.ofSecondOfDay(reader.readVarInt());
   }
 
-  private static void checkOrder(String firstName, LocalTime first, String secondName, LocalTime second) {
+  private static void checkOrder(
+      String firstName, LocalTime first, String secondName, LocalTime second) {
     if (second.isBefore(first)) {
       throw new IllegalArgumentException(
-          "%s %s is before %s %s; a session lies within one day of its time zone".formatted(secondName, second, firstName, first));
+          "%s %s is before %s %s; a session lies within one day of its time zone"
+              .formatted(secondName, second, firstName, first));
     }
   }
 }

@@ -1,7 +1,6 @@
 package com.rivanne.cluster.schedule;
 
 import com.rivanne.cluster.control.ScheduleAction;
-import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
@@ -15,7 +14,6 @@ import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -52,10 +50,13 @@ public record TradingSchedule(
       throw new IllegalArgumentException("weekdays is empty");
     }
     if (holidays.size() + specialDays.size() > MAX_DATE_COUNT) {
-      throw new IllegalArgumentException("holidays and special_days have %d dates, above %d".formatted(holidays.size() + specialDays.size(), MAX_DATE_COUNT));
+      throw new IllegalArgumentException(
+          "holidays and special_days have %d dates, above %d"
+              .formatted(holidays.size() + specialDays.size(), MAX_DATE_COUNT));
     }
     if (randomEndSeconds < 0 || randomEndSeconds > MAX_RANDOM_END_SECONDS) {
-      throw new IllegalArgumentException("random_end_seconds " + randomEndSeconds + " is outside 0.." + MAX_RANDOM_END_SECONDS);
+      throw new IllegalArgumentException(
+          "random_end_seconds " + randomEndSeconds + " is outside 0.." + MAX_RANDOM_END_SECONDS);
     }
     for (LocalDate date : specialDays.keySet()) {
       if (holidays.contains(date)) {
@@ -88,7 +89,9 @@ public record TradingSchedule(
         .filter(transition -> transition.time().isAfter(time));
   }
 
-  /** Returns when the trading day of a session on {@code date} closes, even if that is a holiday. */
+  /**
+   * Returns when the trading day of a session on {@code date} closes, even if that is a holiday.
+   */
   public Instant getDayCloseTime(LocalDate date) {
     return toInstant(date, specialDays.getOrDefault(date, times).dayClose());
   }
@@ -100,13 +103,20 @@ public record TradingSchedule(
     try {
       String timeZone = reader.readString();
       SessionTimes times = SessionTimes.readFrom(reader);
-      List<DayOfWeek> weekdays = ListCodec.readList(reader, source -> source.readEnum(DayOfWeek.values()));
+      List<DayOfWeek> weekdays =
+          ListCodec.readList(reader, source -> source.readEnum(DayOfWeek.values()));
       List<LocalDate> holidays = ListCodec.readList(reader, TradingSchedule::readDate);
       SortedMap<LocalDate, SessionTimes> specialDays = new TreeMap<>();
       for (int remaining = reader.readCount(); remaining > 0; remaining--) {
         specialDays.put(readDate(reader), SessionTimes.readFrom(reader));
       }
-      return new TradingSchedule(timeZone, times, new TreeSet<>(weekdays), new TreeSet<>(holidays), specialDays, reader.readVarInt());
+      return new TradingSchedule(
+          timeZone,
+          times,
+          new TreeSet<>(weekdays),
+          new TreeSet<>(holidays),
+          specialDays,
+          reader.readVarInt());
     } catch (IllegalArgumentException | DateTimeException exception) {
       throw new MalformedDataException("invalid trading schedule: " + exception.getMessage());
     }
@@ -120,7 +130,7 @@ public record TradingSchedule(
   }
 
   static LocalDate readDate(ByteReader reader) {
-    return LocalDate.ofEpochDay((int) reader.readSignedVarLong());
+    return LocalDate.ofEpochDay(reader.readSignedVarLong());
   }
 
   static void writeDate(LocalDate date, ByteWriter writer) {
@@ -130,13 +140,15 @@ public record TradingSchedule(
   private void writeTo(ByteWriter writer) {
     writer.writeString(timeZone);
     times.writeTo(writer);
-    ListCodec.writeList(writer, List.copyOf(weekdays), (day, target) -> target.writeByte(day.getValue() - 1));
+    ListCodec.writeList(
+        writer, List.copyOf(weekdays), (day, target) -> target.writeByte(day.getValue() - 1));
     ListCodec.writeList(writer, List.copyOf(holidays), TradingSchedule::writeDate);
     writer.writeVarInt(specialDays.size());
-    specialDays.forEach((date, session) -> {
-      writeDate(date, writer);
-      session.writeTo(writer);
-    });
+    specialDays.forEach(
+        (date, session) -> {
+          writeDate(date, writer);
+          session.writeTo(writer);
+        });
     writer.writeVarInt(randomEndSeconds);
   }
 
@@ -155,6 +167,8 @@ public record TradingSchedule(
    */
   private Instant toInstant(LocalDate date, LocalTime time) {
     ZoneOffsetTransition change = resolveZone().getRules().getTransition(date.atTime(time));
-    return change != null && change.isGap() ? change.getInstant() : date.atTime(time).atZone(resolveZone()).toInstant();
+    return change != null && change.isGap()
+        ? change.getInstant()
+        : date.atTime(time).atZone(resolveZone()).toInstant();
   }
 }

@@ -1,7 +1,7 @@
 package com.rivanne.cluster.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import com.rivanne.cluster.EpochHash;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.DaySchedule;
@@ -20,10 +20,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 
 /** Runs the rules as the ledger's leader does. New York is at UTC-5 until 14 March 2027. */
 class ScheduleStateTest {
-  private static final TradingSchedule REGULAR = createSchedule(Set.of(), "09:00", "09:30", "15:55", "16:00", "16:30");
+  private static final TradingSchedule REGULAR =
+      createSchedule(Set.of(), "09:00", "09:30", "15:55", "16:00", "16:30");
 
   private final List<ClosedDay> closedDays = new ArrayList<>();
   private ScheduleState state = ScheduleState.INITIAL;
@@ -35,31 +37,46 @@ class ScheduleStateTest {
 
   @Test
   void shouldSkipWeekendsAndHolidaysAndFollowDaylightSaving() {
-    setSchedule(createSchedule(Set.of(LocalDate.of(2027, 3, 15)), "09:00", "09:30", "15:55", "16:00", "16:30"), "2027-03-12T00:00");
+    setSchedule(
+        createSchedule(
+            Set.of(LocalDate.of(2027, 3, 15)), "09:00", "09:30", "15:55", "16:00", "16:30"),
+        "2027-03-12T00:00");
 
-    assertThat(runEveryMinute("2027-03-12T00:00", "2027-03-17T00:00")).containsExactly(
-        "2027-03-12T00:00 CLOSE",
-        "2027-03-12T14:00 START_OPENING_AUCTION",
-        "2027-03-12T14:30 START_TRADING",
-        "2027-03-12T20:55 START_CLOSING_AUCTION",
-        "2027-03-12T21:00 CLOSE",
-        "2027-03-12T21:30 day 1",
-        "2027-03-16T13:00 START_OPENING_AUCTION",
-        "2027-03-16T13:30 START_TRADING",
-        "2027-03-16T19:55 START_CLOSING_AUCTION",
-        "2027-03-16T20:00 CLOSE",
-        "2027-03-16T20:30 day 2");
+    assertThat(runEveryMinute("2027-03-12T00:00", "2027-03-17T00:00"))
+        .containsExactly(
+            "2027-03-12T00:00 CLOSE",
+            "2027-03-12T14:00 START_OPENING_AUCTION",
+            "2027-03-12T14:30 START_TRADING",
+            "2027-03-12T20:55 START_CLOSING_AUCTION",
+            "2027-03-12T21:00 CLOSE",
+            "2027-03-12T21:30 day 1",
+            "2027-03-16T13:00 START_OPENING_AUCTION",
+            "2027-03-16T13:30 START_TRADING",
+            "2027-03-16T19:55 START_CLOSING_AUCTION",
+            "2027-03-16T20:00 CLOSE",
+            "2027-03-16T20:30 day 2");
   }
 
   @Test
   void shouldRunASkippedTimeAtTheEndOfTheGapAndARepeatedTimeOnce() {
     SessionTimes night = createTimes("01:15", "01:45", "02:30", "03:15", "03:15");
-    var schedule = new TradingSchedule("America/New_York", night, new TreeSet<>(Set.of(DayOfWeek.SUNDAY)), new TreeSet<>(), new TreeMap<>(), 0);
+    var schedule =
+        new TradingSchedule(
+            "America/New_York",
+            night,
+            new TreeSet<>(Set.of(DayOfWeek.SUNDAY)),
+            new TreeSet<>(),
+            new TreeMap<>(),
+            0);
     setSchedule(schedule, "2027-03-14T00:00");
 
-    assertThat(runEveryMinute("2027-03-14T00:00", "2027-03-15T00:00")).containsSequence("2027-03-14T07:00 START_CLOSING_AUCTION", "2027-03-14T07:15 CLOSE");
-    assertThat(runEveryMinute("2027-11-07T00:00", "2027-11-07T08:00")).containsExactly(
-        "2027-11-07T05:15 START_OPENING_AUCTION", "2027-11-07T05:45 START_TRADING", "2027-11-07T07:30 START_CLOSING_AUCTION");
+    assertThat(runEveryMinute("2027-03-14T00:00", "2027-03-15T00:00"))
+        .containsSequence("2027-03-14T07:00 START_CLOSING_AUCTION", "2027-03-14T07:15 CLOSE");
+    assertThat(runEveryMinute("2027-11-07T00:00", "2027-11-07T08:00"))
+        .containsExactly(
+            "2027-11-07T05:15 START_OPENING_AUCTION",
+            "2027-11-07T05:45 START_TRADING",
+            "2027-11-07T07:30 START_CLOSING_AUCTION");
   }
 
   @Test
@@ -101,10 +118,17 @@ class ScheduleStateTest {
     setSchedule(REGULAR, "2027-03-08T15:00");
     runAt("2027-03-08T15:00");
 
-    setSchedule(createSchedule(Set.of(LocalDate.of(2027, 3, 9)), "09:00", "09:30", "15:55", "16:00", "16:30"), "2027-03-08T16:00");
+    setSchedule(
+        createSchedule(
+            Set.of(LocalDate.of(2027, 3, 9)), "09:00", "09:30", "15:55", "16:00", "16:30"),
+        "2027-03-08T16:00");
     assertThat(runAt("2027-03-08T16:00")).isEmpty();
-    setSchedule(createSchedule(Set.of(LocalDate.of(2027, 3, 8)), "09:00", "09:30", "15:55", "16:00", "16:30"), "2027-03-08T17:00");
-    assertThat(runEveryMinute("2027-03-08T17:00", "2027-03-09T00:00")).containsExactly("2027-03-08T17:00 CLOSE", "2027-03-08T21:30 day 1");
+    setSchedule(
+        createSchedule(
+            Set.of(LocalDate.of(2027, 3, 8)), "09:00", "09:30", "15:55", "16:00", "16:30"),
+        "2027-03-08T17:00");
+    assertThat(runEveryMinute("2027-03-08T17:00", "2027-03-09T00:00"))
+        .containsExactly("2027-03-08T17:00 CLOSE", "2027-03-08T21:30 day 1");
   }
 
   @Test
@@ -122,13 +146,15 @@ class ScheduleStateTest {
     runAt("2027-03-08T00:00");
     setSchedule(null, "2027-03-08T01:00");
 
-    assertThat(runEveryMinute("2027-03-08T01:00", "2027-03-10T00:00")).containsExactly("2027-03-08T01:00 START_TRADING");
+    assertThat(runEveryMinute("2027-03-08T01:00", "2027-03-10T00:00"))
+        .containsExactly("2027-03-08T01:00 START_TRADING");
   }
 
   @Test
   void shouldIgnoreAStepOrAChangeThatWasPlannedFromAnEarlierState() {
     setSchedule(REGULAR, "2027-03-08T00:00");
-    ScheduleProgress stale = state.planStep(parseTimeMs("2027-03-08T00:00"), TradingCalendar.INITIAL);
+    ScheduleProgress stale =
+        state.planStep(parseTimeMs("2027-03-08T00:00"), TradingCalendar.INITIAL);
     setSchedule(null, "2027-03-08T00:00");
 
     assertThat(state.applyStep(1, 0, stale)).isEqualTo(state);
@@ -138,12 +164,16 @@ class ScheduleStateTest {
   }
 
   private void setSchedule(TradingSchedule schedule, String time) {
-    state = state.applyChange(new ScheduleChange(state.choice().revision() + 1, schedule), parseTimeMs(time));
+    state =
+        state.applyChange(
+            new ScheduleChange(state.choice().revision() + 1, schedule), parseTimeMs(time));
   }
 
   private List<String> runEveryMinute(String start, String end) {
     List<String> events = new ArrayList<>();
-    for (long timeMs = parseTimeMs(start); timeMs < parseTimeMs(end); timeMs += Duration.ofMinutes(1).toMillis()) {
+    for (long timeMs = parseTimeMs(start);
+        timeMs < parseTimeMs(end);
+        timeMs += Duration.ofMinutes(1).toMillis()) {
       String time = Instant.ofEpochMilli(timeMs).toString().substring(0, start.length());
       runAt(time).forEach(event -> events.add(time + " " + event));
     }
@@ -181,7 +211,13 @@ class ScheduleStateTest {
   }
 
   private static TradingSchedule createSchedule(Set<LocalDate> holidays, String... times) {
-    return new TradingSchedule("America/New_York", createTimes(times), new TreeSet<>(EnumSet.range(DayOfWeek.MONDAY, DayOfWeek.FRIDAY)), new TreeSet<>(holidays), new TreeMap<>(), 30);
+    return new TradingSchedule(
+        "America/New_York",
+        createTimes(times),
+        new TreeSet<>(EnumSet.range(DayOfWeek.MONDAY, DayOfWeek.FRIDAY)),
+        new TreeSet<>(holidays),
+        new TreeMap<>(),
+        30);
   }
 
   private static SessionTimes createTimes(String... texts) {

@@ -12,8 +12,8 @@ import java.time.LocalTime;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -23,9 +23,11 @@ import java.util.stream.Stream;
 /** Reads and writes a {@link TradingSchedule} as TOML. An error is an {@code InputException}. */
 public final class ScheduleFile {
   private static final int DEFAULT_RANDOM_END_SECONDS = 30;
-  private static final List<String> TIME_KEYS = List.of("opening_auction", "open", "closing_auction", "close", "day_close");
+  private static final List<String> TIME_KEYS =
+      List.of("opening_auction", "open", "closing_auction", "close", "day_close");
   // TOML 1.1 allows a time without seconds, but the parser has TOML 1.0.
-  private static final Pattern UNQUOTED_TIME = Pattern.compile("(=[ \\t]*)(\\d{1,2}:\\d\\d(?::\\d\\d)?(?: ?[AaPp][Mm])?)(?=[\\s,}#]|$)");
+  private static final Pattern UNQUOTED_TIME =
+      Pattern.compile("(=[ \\t]*)(\\d{1,2}:\\d\\d(?::\\d\\d)?(?: ?[AaPp][Mm])?)(?=[\\s,}#]|$)");
 
   private ScheduleFile() {}
 
@@ -43,43 +45,66 @@ public final class ScheduleFile {
     appendTimes(text, schedule.times());
     text.append("random_end_seconds = ").append(schedule.randomEndSeconds()).append('\n');
     text.append("holidays = ").append(schedule.holidays()).append('\n');
-    schedule.specialDays().forEach((date, times) -> appendTimes(text.append("\n[[special_days]]\ndate = ").append(date).append('\n'), times));
+    schedule
+        .specialDays()
+        .forEach(
+            (date, times) ->
+                appendTimes(
+                    text.append("\n[[special_days]]\ndate = ").append(date).append('\n'), times));
     return text.toString();
   }
 
   static TradingSchedule parseText(String text, Path file) {
-    TomlTable root = allowKeys(
-        TomlTable.parseText(UNQUOTED_TIME.matcher(text).replaceAll("$1\"$2\""), file),
-        "time_zone", "weekdays", "random_end_seconds", "holidays", "special_days");
+    TomlTable root =
+        allowKeys(
+            TomlTable.parseText(UNQUOTED_TIME.matcher(text).replaceAll("$1\"$2\""), file),
+            "time_zone",
+            "weekdays",
+            "random_end_seconds",
+            "holidays",
+            "special_days");
     String timeZone = root.parseString("time_zone", CalendarText::parseTimeZone);
     LocalTime open = root.parseString("open", CalendarText::parseTime);
     LocalTime close = root.parseString("close", CalendarText::parseTime);
     try {
-      SessionTimes times = new SessionTimes(parseTime(root, "opening_auction", open), open, parseTime(root, "closing_auction", close), close, parseTime(root, "day_close", close));
+      SessionTimes times =
+          new SessionTimes(
+              parseTime(root, "opening_auction", open),
+              open,
+              parseTime(root, "closing_auction", close),
+              close,
+              parseTime(root, "day_close", close));
       return new TradingSchedule(
           timeZone,
           times,
           parseWeekdays(root),
-          new TreeSet<>(root.hasKey("holidays") ? root.parseStrings("holidays", CalendarText::parseDate) : List.<LocalDate>of()),
+          new TreeSet<>(
+              root.hasKey("holidays")
+                  ? root.parseStrings("holidays", CalendarText::parseDate)
+                  : List.<LocalDate>of()),
           parseSpecialDays(root, times),
-          root.hasKey("random_end_seconds") ? root.getInt("random_end_seconds", 0, TradingSchedule.MAX_RANDOM_END_SECONDS) : DEFAULT_RANDOM_END_SECONDS);
+          root.hasKey("random_end_seconds")
+              ? root.getInt("random_end_seconds", 0, TradingSchedule.MAX_RANDOM_END_SECONDS)
+              : DEFAULT_RANDOM_END_SECONDS);
     } catch (IllegalArgumentException exception) {
       throw root.createError(String.valueOf(exception.getMessage()));
     }
   }
 
-  private static SortedSet<DayOfWeek> parseWeekdays(TomlTable root) {
+  private static NavigableSet<DayOfWeek> parseWeekdays(TomlTable root) {
     if (!root.hasKey("weekdays")) {
       return new TreeSet<>(EnumSet.range(DayOfWeek.MONDAY, DayOfWeek.FRIDAY));
     }
-    SortedSet<DayOfWeek> weekdays = new TreeSet<>();
+    NavigableSet<DayOfWeek> weekdays = new TreeSet<>();
     root.parseStrings("weekdays", CalendarText::parseWeekdays).forEach(weekdays::addAll);
     return weekdays;
   }
 
-  private static SortedMap<LocalDate, SessionTimes> parseSpecialDays(TomlTable root, SessionTimes regular) {
+  private static SortedMap<LocalDate, SessionTimes> parseSpecialDays(
+      TomlTable root, SessionTimes regular) {
     SortedMap<LocalDate, SessionTimes> specialDays = new TreeMap<>();
-    for (TomlTable entry : root.hasKey("special_days") ? root.getTables("special_days") : List.<TomlTable>of()) {
+    for (TomlTable entry :
+        root.hasKey("special_days") ? root.getTables("special_days") : List.<TomlTable>of()) {
       TomlTable table = allowKeys(entry, "date");
       LocalDate date = table.parseString("date", CalendarText::parseDate);
       try {
@@ -99,7 +124,10 @@ public final class ScheduleFile {
     LocalTime close = parseTime(table, "close", regular.close());
     Duration closeShift = Duration.between(regular.close(), close);
     return new SessionTimes(
-        parseTime(table, "opening_auction", regular.openingAuction().plus(Duration.between(regular.open(), open))),
+        parseTime(
+            table,
+            "opening_auction",
+            regular.openingAuction().plus(Duration.between(regular.open(), open))),
         open,
         parseTime(table, "closing_auction", regular.closingAuction().plus(closeShift)),
         close,
@@ -113,7 +141,8 @@ public final class ScheduleFile {
   /** Returns the table with normalized keys, which must be times or {@code otherKeys}. */
   private static TomlTable allowKeys(TomlTable table, String... otherKeys) {
     TomlTable normalized = table.normalizeKeys(ScheduleFile::normalizeKey);
-    normalized.allowKeys(Stream.concat(Stream.of(otherKeys), TIME_KEYS.stream()).toArray(String[]::new));
+    normalized.allowKeys(
+        Stream.concat(Stream.of(otherKeys), TIME_KEYS.stream()).toArray(String[]::new));
     return normalized;
   }
 
@@ -127,7 +156,13 @@ public final class ScheduleFile {
   }
 
   private static void appendTimes(StringBuilder text, SessionTimes times) {
-    List<LocalTime> values = List.of(times.openingAuction(), times.open(), times.closingAuction(), times.close(), times.dayClose());
+    List<LocalTime> values =
+        List.of(
+            times.openingAuction(),
+            times.open(),
+            times.closingAuction(),
+            times.close(),
+            times.dayClose());
     for (int index = 0; index < values.size(); index++) {
       text.append(TIME_KEYS.get(index)).append(" = \"").append(values.get(index)).append("\"\n");
     }

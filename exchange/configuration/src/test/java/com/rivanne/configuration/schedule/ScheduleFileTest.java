@@ -2,20 +2,22 @@ package com.rivanne.configuration.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import com.rivanne.cluster.schedule.SessionTimes;
 import com.rivanne.cluster.schedule.TradingSchedule;
 import com.rivanne.console.InputException;
 import java.nio.file.Path;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.time.DayOfWeek;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScheduleFileTest {
-  private static final String CLEAN = """
+  private static final String CLEAN =
+      """
       time_zone = "America/New_York"
       weekdays = ["mon", "tue", "wed", "thu", "fri"]
       opening_auction = "09:00"
@@ -33,25 +35,31 @@ class ScheduleFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "time_zone = 'america/new york'",
-    "weekdays = 'Mon-Fri'",
-    "weekdays = ['Monday to Wednesday', 'THURS, fri']",
-    "open = 9:30",
-    "open = 09:30:00 # local",
-    "open = '9.30'",
-    "close = '4pm'",
-    "close = 4:00 PM",
-    "holidays = '24.12.2027'",
-    "holidays = ['12/24/2027', '24 Dec 2027', 'December 24, 2027', '2027/12/24']"
-  })
+  @ValueSource(
+      strings = {
+        "time_zone = 'america/new york'",
+        "weekdays = 'Mon-Fri'",
+        "weekdays = ['Monday to Wednesday', 'THURS, fri']",
+        "open = 9:30",
+        "open = 09:30:00 # local",
+        "open = '9.30'",
+        "close = '4pm'",
+        "close = 4:00 PM",
+        "holidays = '24.12.2027'",
+        "holidays = ['12/24/2027', '24 Dec 2027', 'December 24, 2027', '2027/12/24']"
+      })
   void shouldReadOtherSpellingsAlike(String line) {
     assertThat(parseText(replaceLine(line))).isEqualTo(parseText(CLEAN));
   }
 
   @Test
   void shouldReadOtherKeysAndAFileFromWindows() {
-    String text = "\uFEFF" + CLEAN.replace("time_zone", "TimeZone").replace("opening_auction", "pre-open").replace("\n", "\r\n");
+    String text =
+        "\uFEFF"
+            + CLEAN
+                .replace("time_zone", "TimeZone")
+                .replace("opening_auction", "pre-open")
+                .replace("\n", "\r\n");
 
     assertThat(parseText(text)).isEqualTo(parseText(CLEAN));
   }
@@ -60,20 +68,28 @@ class ScheduleFileTest {
   void shouldNeedOnlyAZoneAndTwoTimes() {
     TradingSchedule schedule = parseText("time_zone = 'utc'\nopen = '9:00'\nclose = '17:00'");
 
-    assertThat(schedule.times()).isEqualTo(createTimes("09:00", "09:00", "17:00", "17:00", "17:00"));
+    assertThat(schedule.times())
+        .isEqualTo(createTimes("09:00", "09:00", "17:00", "17:00", "17:00"));
     assertThat(schedule.weekdays()).hasSize(5).doesNotContain(DayOfWeek.SATURDAY, DayOfWeek.SUNDAY);
   }
 
   @Test
   void shouldMoveTheClosingAuctionWithAnEarlyClose() {
-    TradingSchedule schedule = parseText(CLEAN + "[[special_days]]\ndate = 2027-11-26\nclose = '13:00'\n");
+    TradingSchedule schedule =
+        parseText(CLEAN + "[[special_days]]\ndate = 2027-11-26\nclose = '13:00'\n");
 
-    assertThat(schedule.specialDays()).containsEntry(LocalDate.of(2027, 11, 26), createTimes("09:00", "09:30", "12:55", "13:00", "13:30"));
+    assertThat(schedule.specialDays())
+        .containsEntry(
+            LocalDate.of(2027, 11, 26), createTimes("09:00", "09:30", "12:55", "13:00", "13:30"));
     assertThat(parseText(ScheduleFile.formatSchedule(schedule))).isEqualTo(schedule);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
       time_zone = 'America/Newyork' | time_zone: 'America/Newyork' is not a time zone
       open = '25:00' | open: '25:00' is not a time
       open = 930 | open must be a quoted string, found 930
@@ -99,11 +115,19 @@ class ScheduleFileTest {
   }
 
   private static String replaceLine(String line) {
-    return CLEAN.replaceFirst("(?m)^" + line.substring(0, line.indexOf('=')) + "=.*\n", "") + line + "\n";
+    return CLEAN.replaceFirst("(?m)^" + line.substring(0, line.indexOf('=')) + "=.*\n", "")
+        + line
+        + "\n";
   }
 
-  private static SessionTimes createTimes(String openingAuction, String open, String closingAuction, String close, String dayClose) {
-    return new SessionTimes(LocalTime.parse(openingAuction), LocalTime.parse(open), LocalTime.parse(closingAuction), LocalTime.parse(close), LocalTime.parse(dayClose));
+  private static SessionTimes createTimes(
+      String openingAuction, String open, String closingAuction, String close, String dayClose) {
+    return new SessionTimes(
+        LocalTime.parse(openingAuction),
+        LocalTime.parse(open),
+        LocalTime.parse(closingAuction),
+        LocalTime.parse(close),
+        LocalTime.parse(dayClose));
   }
 
   private static TradingSchedule parseText(String text) {

@@ -66,14 +66,23 @@ public final class Auctions {
     return uncrosser.hasTasks();
   }
 
+  /** Returns the number of the schedule's latest step, or 0. */
+  public long getScheduleStep() {
+    return latestStep == null ? 0 : latestStep.step();
+  }
+
+  /** Returns whether an opening or closing auction that is not halted still waits for its end. */
+  public boolean hasUnfinishedStep() {
+    return isUncrossing() || markets.stream().anyMatch(Market::awaitsScheduledEnd);
+  }
+
   public ClosingPriceLog getClosingPrices() {
     return closingPrices;
   }
 
   public AuctionOverview describeMarkets() {
     return new AuctionOverview(
-        latestStep == null ? 0 : latestStep.step(),
-        markets.stream().map(Market::describeStatus).toList());
+        getScheduleStep(), markets.stream().map(Market::describeStatus).toList());
   }
 
   /** Returns false if the entry must be suspended, and the call repeated. */

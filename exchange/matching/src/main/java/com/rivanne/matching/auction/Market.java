@@ -173,6 +173,12 @@ public final class Market {
     return endTime;
   }
 
+  boolean awaitsScheduledEnd() {
+    return endTime != NO_END
+        && !halted
+        && (auctionType == AuctionType.OPENING || auctionType == AuctionType.CLOSING);
+  }
+
   boolean isExtensible() {
     return extensible;
   }

@@ -1,13 +1,13 @@
 package com.rivanne.node.ledger;
 
-import com.rivanne.node.clock.ClusterClock;
-import java.util.function.Supplier;
 import com.rivanne.cluster.credential.Credential;
+import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.settlement.LedgerConfig;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * The parts of a ledger node that outlive its state machines and terms.

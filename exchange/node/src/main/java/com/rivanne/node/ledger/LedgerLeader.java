@@ -146,7 +146,8 @@ final class LedgerLeader implements SettlementLink.Listener {
             ledger.getSettledEpoch(),
             replica.isDiskSpaceLow(),
             ledger.getCalendar().schedule(),
-            term, progress == null ? null : progress.step()));
+            term,
+            progress == null ? null : progress.step()));
   }
 
   /**

@@ -1,12 +1,12 @@
 package com.rivanne.node.ledger;
 
-import com.rivanne.node.clock.ClockExchange;
-import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.node.clock.ClockExchange;
+import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.replication.GroupPolicy;
 import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
@@ -49,7 +49,8 @@ public final class LedgerRole implements StateMachineFactory {
             new GatewayProber(loop),
             ledgerConfig,
             initialCredentials,
-            config.getConfig().clusterId(), () -> getClock(host, config, node));
+            config.getConfig().clusterId(),
+            () -> getClock(host, config, node));
     netsService = new NetsService(loop);
     host.listen(loopIndex, ServiceId.LEDGER, netsService);
     host.listen(loopIndex, ServiceId.GATEWAY_PROBE, context.gateways());

@@ -1,16 +1,15 @@
 package com.rivanne.node.ledger;
 
-import java.util.concurrent.TimeUnit;
-import com.rivanne.cluster.schedule.ScheduleChange;
-import com.rivanne.cluster.ledger.ScheduleResponse;
-import com.rivanne.cluster.ledger.ScheduleRequest;
 import com.rivanne.cluster.ledger.BalancesRequest;
 import com.rivanne.cluster.ledger.CalendarRequest;
 import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.cluster.ledger.NetsRequest;
+import com.rivanne.cluster.ledger.ScheduleRequest;
+import com.rivanne.cluster.ledger.ScheduleResponse;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
 import com.rivanne.cluster.recovery.RecoveryTarget;
+import com.rivanne.cluster.schedule.ScheduleChange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.replication.CapturedSnapshot;
@@ -24,6 +23,7 @@ import com.rivanne.settlement.LedgerStore;
 import com.rivanne.settlement.SettledEpoch;
 import com.rivanne.storage.Directory;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -119,10 +119,18 @@ final class LedgerStateMachine implements StateMachine {
     ScheduleChange change = request.change();
     if (change != null && leader != null && ledger.getTradingSchedule().isApplicable(change)) {
       long timeUs = context.clock().get().getStampTimeUs(context.loop());
-      replica.proposeEntry(new LedgerEntry.ChangeSchedule(change, TimeUnit.MICROSECONDS.toMillis(timeUs)).toPayload());
+      replica.proposeEntry(
+          new LedgerEntry.ChangeSchedule(change, TimeUnit.MICROSECONDS.toMillis(timeUs))
+              .toPayload());
     }
     replica.confirmRead(
-        confirmed -> callback.accept(new ScheduleResponse(request.requestId(), confirmed, ledger.getTradingSchedule(), leader != null && leader.isScheduleInEffect())));
+        confirmed ->
+            callback.accept(
+                new ScheduleResponse(
+                    request.requestId(),
+                    confirmed,
+                    ledger.getTradingSchedule(),
+                    leader != null && leader.isScheduleInEffect())));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package com.rivanne.node.ledger;
 
-import com.rivanne.cluster.ledger.ScheduleRequest;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.BalancesRequest;
@@ -8,6 +7,7 @@ import com.rivanne.cluster.ledger.CalendarRequest;
 import com.rivanne.cluster.ledger.CredentialsRequest;
 import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.cluster.ledger.NetsRequest;
+import com.rivanne.cluster.ledger.ScheduleRequest;
 import com.rivanne.cluster.ledger.SettledEpochRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;

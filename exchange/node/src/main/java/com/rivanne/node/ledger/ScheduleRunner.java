@@ -1,6 +1,5 @@
 package com.rivanne.node.ledger;
 
-import java.time.DateTimeException;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.schedule.ScheduleProgress;
@@ -10,6 +9,7 @@ import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.LedgerEntry;
+import java.time.DateTimeException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -45,14 +45,18 @@ final class ScheduleRunner {
 
   /** Returns whether every shard has applied the step that was due at the latest check. */
   boolean isInEffect() {
-    return hasNoDueStep && checkedState.equals(ledger.getTradingSchedule()) && haveAllShardsApplied(_ -> true);
+    return hasNoDueStep
+        && checkedState.equals(ledger.getTradingSchedule())
+        && haveAllShardsApplied(_ -> true);
   }
 
   /** Call once in each epoch. */
   void proposeDueEntry() {
     ScheduleState state = ledger.getTradingSchedule();
     // After a restore, firms cannot cancel their orders until the operator reopens the venue.
-    if (state.choice().revision() == 0 || pendingIndex != Replica.NOT_PROPOSED || ledger.getAccess().closed()) {
+    if (state.choice().revision() == 0
+        || pendingIndex != Replica.NOT_PROPOSED
+        || ledger.getAccess().closed()) {
       return;
     }
     ClusterClock clock = context.clock().get();
@@ -62,7 +66,8 @@ final class ScheduleRunner {
         proposeDueEntry(state, TimeUnit.MICROSECONDS.toMillis(timeUs));
       } catch (DateTimeException exception) {
         if (!checkedState.equals(state)) {
-          LOGGER.error("The schedule waits, because this node cannot resolve its time zone", exception);
+          LOGGER.error(
+              "The schedule waits, because this node cannot resolve its time zone", exception);
         }
         checkedState = state;
         hasNoDueStep = false;
@@ -73,13 +78,19 @@ final class ScheduleRunner {
   private void proposeDueEntry(ScheduleState state, long timeMs) {
     TradingCalendar calendar = ledger.getCalendarWithPendingClose();
     ScheduleProgress next = state.planStep(timeMs, calendar);
-    var dayClose = new DayCommand(DayCommand.Type.CLOSE, state.findDayToClose(timeMs, calendar), timeMs);
+    var dayClose =
+        new DayCommand(DayCommand.Type.CLOSE, state.findDayToClose(timeMs, calendar), timeMs);
     checkedState = state;
     hasNoDueStep = next == null && dayClose.day() == 0 && !calendar.isClosing();
     if (next != null) {
       LOGGER.info("Proposing the schedule's step {}", next.step().action());
-      pendingIndex = replica.proposeEntry(new LedgerEntry.TakeScheduleStep(state.choice().revision(), state.getStepNumber(), next).toPayload());
-    } else if (ledger.isApplicable(dayClose) && haveAllShardsApplied(status -> !status.endingAuctions())) {
+      pendingIndex =
+          replica.proposeEntry(
+              new LedgerEntry.TakeScheduleStep(
+                      state.choice().revision(), state.getStepNumber(), next)
+                  .toPayload());
+    } else if (ledger.isApplicable(dayClose)
+        && haveAllShardsApplied(status -> !status.endingAuctions())) {
       LOGGER.info("Proposing the scheduled close of day {}", dayClose.day());
       pendingIndex = replica.proposeEntry(new LedgerEntry.ChangeDay(dayClose).toPayload());
     }
@@ -90,8 +101,14 @@ final class ScheduleRunner {
     long stepNumber = ledger.getTradingSchedule().getStepNumber();
     SettlementLinks links = context.links();
     return IntStream.range(0, links.getShardCount())
-        .allMatch(shard -> links.getAllLinks().stream()
-            .map(link -> link.findStatus(shard))
-            .anyMatch(status -> status != null && status.scheduleStep() >= stepNumber && condition.test(status)));
+        .allMatch(
+            shard ->
+                links.getAllLinks().stream()
+                    .map(link -> link.findStatus(shard))
+                    .anyMatch(
+                        status ->
+                            status != null
+                                && status.scheduleStep() >= stepNumber
+                                && condition.test(status)));
   }
 }

@@ -260,7 +260,9 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   public boolean proposeScheduleStep(RunScheduleStep step) {
     return state.isConfigured()
         && state.getClusterVersion() >= ClusterVersions.V5
-        && replica.proposeEntry(addTime(ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, step))) != Replica.NOT_PROPOSED;
+        && replica.proposeEntry(
+                addTime(ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, step)))
+            != Replica.NOT_PROPOSED;
   }
 
   private byte[] addTime(byte[] payload) {

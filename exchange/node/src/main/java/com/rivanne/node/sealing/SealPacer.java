@@ -1,6 +1,5 @@
 package com.rivanne.node.sealing;
 
-import org.jspecify.annotations.Nullable;
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
@@ -8,10 +7,11 @@ import com.rivanne.replication.Replica;
 import com.rivanne.settlement.DivergenceException;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one shard's leader proposes a seal, and through which epoch, and passes on the steps of the trading schedule. Owned by the shard's
- * event loop.
+ * Decides when one shard's leader proposes a seal, and through which epoch, and passes on the steps
+ * of the trading schedule. Owned by the shard's event loop.
  *
  * <p>While cuts arrive, the target is the last cut. After a grace period without one, it is the
  * last cut plus the epoch durations since. Counting from the shard's own seals instead would let

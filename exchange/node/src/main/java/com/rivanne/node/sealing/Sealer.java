@@ -135,7 +135,11 @@ public final class Sealer {
     ShardStatus getStatus() {
       Replica replica = shard.getReplica();
       return new ShardStatus(
-          replica.getGroupId(), shard.getEpochs().getSealedEpoch(), replica.getVoterIds(), shard.getScheduleStep(), shard.hasEndingAuctions());
+          replica.getGroupId(),
+          shard.getEpochs().getSealedEpoch(),
+          replica.getVoterIds(),
+          shard.getScheduleStep(),
+          shard.hasEndingAuctions());
     }
   }
 

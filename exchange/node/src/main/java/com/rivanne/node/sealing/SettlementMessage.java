@@ -1,10 +1,9 @@
 package com.rivanne.node.sealing;
 
-import com.rivanne.cluster.schedule.ScheduleProgress;
-import org.jspecify.annotations.Nullable;
-import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
@@ -13,6 +12,7 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.settlement.SealHistory;
 import com.rivanne.transport.Connection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One frame of {@link ServiceId#SETTLEMENT}: a version byte, a type byte and the fields. */
 public sealed interface SettlementMessage {
@@ -45,7 +45,8 @@ public sealed interface SettlementMessage {
               frame.readVarLong(),
               frame.readBoolean(),
               DaySchedule.readFrom(frame),
-              frame.readVarLong(), ScheduleProgress.readNullableStep(frame));
+              frame.readVarLong(),
+              ScheduleProgress.readNullableStep(frame));
       case LoopStatus.TYPE -> new LoopStatus(ListCodec.readList(frame, ShardStatus::readFrom));
       case CutRefusal.TYPE -> new CutRefusal(frame.readVarLong());
       case Probe.TYPE -> new Probe();
@@ -81,7 +82,8 @@ public sealed interface SettlementMessage {
       long settledEpoch,
       boolean ledgerSpaceLow,
       DaySchedule schedule,
-      long ledgerTerm, @Nullable RunScheduleStep step)
+      long ledgerTerm,
+      @Nullable RunScheduleStep step)
       implements SettlementMessage {
     private static final int TYPE = 1;
 
@@ -119,12 +121,19 @@ public sealed interface SettlementMessage {
    * @param scheduleStep the latest step of the trading schedule that it has applied
    * @param endingAuctions whether an opening or closing auction still waits for its random end
    */
-  record ShardStatus(int shard, long sealedEpoch, List<Integer> voterIds, long scheduleStep, boolean endingAuctions) {
+  record ShardStatus(
+      int shard,
+      long sealedEpoch,
+      List<Integer> voterIds,
+      long scheduleStep,
+      boolean endingAuctions) {
     private static ShardStatus readFrom(ByteReader reader) {
       return new ShardStatus(
           reader.readVarInt(),
           reader.readVarLong(),
-          ListCodec.readList(reader, ByteReader::readVarInt), reader.readVarLong(), reader.readBoolean());
+          ListCodec.readList(reader, ByteReader::readVarInt),
+          reader.readVarLong(),
+          reader.readBoolean());
     }
 
     private void writeTo(ByteWriter writer) {

@@ -1,8 +1,5 @@
 package com.rivanne.operator.control;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.Map;
 import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
 import com.rivanne.cluster.control.AuctionId;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
@@ -12,12 +9,15 @@ import com.rivanne.operator.AsyncLoop;
 import com.rivanne.protocol.TradingPhase;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Ends auctions of one shard, and waits for their uncrosses. Can be used once. */
 public final class AuctionEnder {
@@ -42,20 +42,27 @@ public final class AuctionEnder {
 
   /** {@code selection} returns the instrument IDs. */
   CompletableFuture<Result> endAuctions(Function<ShardListing, List<Integer>> selection) {
-    return client.readState().thenCompose(state -> {
-      Set<Integer> instrumentIds = new HashSet<>(selection.apply(state.listing()));
-      List<AuctionId> auctions = state.auctions().instruments().stream()
-          .filter(status -> instrumentIds.contains(status.instrumentId()))
-          .map(InstrumentStatus::auction)
-          .filter(Objects::nonNull)
-          .map(InstrumentStatus.Auction::id)
-          .toList();
-      return client.submitFrom(state.controls().revision(), new EndAuctions(auctions)).thenCompose(outcome -> awaitUncrosses(auctions, outcome));
-    });
+    return client
+        .readState()
+        .thenCompose(
+            state -> {
+              Set<Integer> instrumentIds = new HashSet<>(selection.apply(state.listing()));
+              List<AuctionId> auctions =
+                  state.auctions().instruments().stream()
+                      .filter(status -> instrumentIds.contains(status.instrumentId()))
+                      .map(InstrumentStatus::auction)
+                      .filter(Objects::nonNull)
+                      .map(InstrumentStatus.Auction::id)
+                      .toList();
+              return client
+                  .submitFrom(state.controls().revision(), new EndAuctions(auctions))
+                  .thenCompose(outcome -> awaitUncrosses(auctions, outcome));
+            });
   }
 
   private CompletableFuture<Result> awaitUncrosses(List<AuctionId> auctions, Outcome outcome) {
-    Map<Integer, AuctionId> auctionsByInstrument = auctions.stream().collect(Collectors.toMap(AuctionId::instrumentId, Function.identity()));
+    Map<Integer, AuctionId> auctionsByInstrument =
+        auctions.stream().collect(Collectors.toMap(AuctionId::instrumentId, Function.identity()));
     Result result = new Result(new ArrayList<>(), new ArrayList<>());
     for (InstrumentStatus status : outcome.auctions().instruments()) {
       AuctionId requested = auctionsByInstrument.get(status.instrumentId());
@@ -64,9 +71,12 @@ public final class AuctionEnder {
         (isRunning ? result.pending() : result.ended()).add(status);
       }
     }
-    boolean isPostponed = result.pending().stream().anyMatch(status -> status.phase() == TradingPhase.AUCTION);
+    boolean isPostponed =
+        result.pending().stream().anyMatch(status -> status.phase() == TradingPhase.AUCTION);
     return isPostponed && loop.getTimeNs() - deadlineNs < 0
-        ? AsyncLoop.waitFor(loop, POLL_INTERVAL).thenCompose(_ -> client.readState()).thenCompose(next -> awaitUncrosses(auctions, next))
+        ? AsyncLoop.waitFor(loop, POLL_INTERVAL)
+            .thenCompose(_ -> client.readState())
+            .thenCompose(next -> awaitUncrosses(auctions, next))
         : CompletableFuture.completedFuture(result);
   }
 }

@@ -1,7 +1,7 @@
 package com.rivanne.operator.control;
 
-import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
+import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.protocol.Prices;
 import java.math.BigDecimal;
@@ -27,7 +27,10 @@ public final class InstrumentStates {
     this.answers = answers;
     for (Outcome outcome : answers.values().values()) {
       outcome.bands().forEach(set -> bandsByInstrument.put(set.instrumentId(), set.band()));
-      outcome.auctions().instruments().forEach(status -> statusesByInstrument.put(status.instrumentId(), status));
+      outcome
+          .auctions()
+          .instruments()
+          .forEach(status -> statusesByInstrument.put(status.instrumentId(), status));
     }
   }
 

@@ -22,7 +22,8 @@ public record MarketSummary(
     @Nullable String closingPriceSource,
     @Nullable BigDecimal dynamicPercent,
     @Nullable BigDecimal staticPercent) {
-  static final MarketSummary EMPTY = new MarketSummary(null, null, null, null, null, null, null, null, null, null, null);
+  static final MarketSummary EMPTY =
+      new MarketSummary(null, null, null, null, null, null, null, null, null, null, null);
 
   static MarketSummary of(InstrumentStatus status) {
     InstrumentStatus.Auction auction = status.auction();

@@ -1,9 +1,8 @@
 package com.rivanne.operator.control;
 
-import com.rivanne.cluster.control.ControlResponse.ClosingPrices;
-import org.jspecify.annotations.Nullable;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.ControlResponse.ClosingPrices;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ListingException;
@@ -26,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes and reads the controls of all shards. A change that fails or is interrupted may have
@@ -141,17 +141,28 @@ public final class VenueControls {
    * follows the uncrosses of its shard, except for those that a halt suspends or that are still
    * postponed after {@code timeout}.
    */
-  public CompletableFuture<ShardAnswers<AuctionEnder.Result>> endAuctions(@Nullable List<InstrumentConfig> instruments, Duration timeout) {
-    IntStream shards = instruments == null ? streamShards() : instruments.stream().mapToInt(InstrumentConfig::shard).distinct();
+  public CompletableFuture<ShardAnswers<AuctionEnder.Result>> endAuctions(
+      @Nullable List<InstrumentConfig> instruments, Duration timeout) {
+    IntStream shards =
+        instruments == null
+            ? streamShards()
+            : instruments.stream().mapToInt(InstrumentConfig::shard).distinct();
     return ShardAnswers.collectAnswers(
         shards,
-        shard -> new AuctionEnder(clients.get(shard), session.getEventLoop(), timeout)
-            .endAuctions(listing -> listIds(instruments == null ? listing.openInstruments() : selectOpenInstruments(instruments, listing))));
+        shard ->
+            new AuctionEnder(clients.get(shard), session.getEventLoop(), timeout)
+                .endAuctions(
+                    listing ->
+                        listIds(
+                            instruments == null
+                                ? listing.openInstruments()
+                                : selectOpenInstruments(instruments, listing))));
   }
 
   /** Reads the closing prices of a day that is closed and not archived. */
   public CompletableFuture<ShardAnswers<ClosingPrices>> readClosingPrices(int day) {
-    return ShardAnswers.collectAnswers(streamShards(), shard -> clients.get(shard).readClosingPrices(day));
+    return ShardAnswers.collectAnswers(
+        streamShards(), shard -> clients.get(shard).readClosingPrices(day));
   }
 
   private static boolean hasOpened(ShardListing shard, Listing listing) {

@@ -1,8 +1,5 @@
 package com.rivanne.operator.read;
 
-import com.rivanne.cluster.schedule.ScheduleChange;
-import com.rivanne.cluster.ledger.ScheduleResponse;
-import com.rivanne.cluster.ledger.ScheduleRequest;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.CredentialChange;
@@ -19,9 +16,12 @@ import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.cluster.ledger.NetsPage;
 import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.cluster.ledger.NetsRequest;
+import com.rivanne.cluster.ledger.ScheduleRequest;
+import com.rivanne.cluster.ledger.ScheduleResponse;
 import com.rivanne.cluster.ledger.SettledEpochRequest;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
 import com.rivanne.cluster.recovery.ClientAccess;
+import com.rivanne.cluster.schedule.ScheduleChange;
 import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.GroupCaller;
@@ -109,9 +109,16 @@ public final class LedgerClient implements LedgerReader {
         .thenAccept(copy::applyResponse);
   }
 
-  /** Reads the trading schedule linearizably. The leader proposes {@code change}, but does not wait for it. */
+  /**
+   * Reads the trading schedule linearizably. The leader proposes {@code change}, but does not wait
+   * for it.
+   */
   public CompletableFuture<ScheduleResponse> updateSchedule(@Nullable ScheduleChange change) {
-    return sendRequest(new ScheduleRequest(REQUEST_ID, change), ScheduleResponse.class, ScheduleResponse::confirmed, "not the leader");
+    return sendRequest(
+        new ScheduleRequest(REQUEST_ID, change),
+        ScheduleResponse.class,
+        ScheduleResponse::confirmed,
+        "not the leader");
   }
 
   /** Reads the state linearizably. The leader proposes {@code change}, but does not wait for it. */

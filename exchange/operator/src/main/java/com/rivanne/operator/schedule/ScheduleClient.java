@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Changes and reads the trading schedule. A failure is an {@link OperatorException}. Thread-safe. */
+/**
+ * Changes and reads the trading schedule. A failure is an {@link OperatorException}. Thread-safe.
+ */
 public final class ScheduleClient {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -33,14 +35,22 @@ public final class ScheduleClient {
 
   /** Stores {@code schedule}, or null for continuous trading. */
   public CompletableFuture<Void> storeSchedule(@Nullable TradingSchedule schedule) {
-    return readSchedule().thenCompose(current -> {
-      var change = new ScheduleChange(current.state().choice().revision() + 1, schedule);
-      return pollUntil(change, response -> response.state().choice().revision() >= change.revision(), loop.getTimeNs())
-          .thenAccept(response -> checkStored(response.state().choice(), change));
-    });
+    return readSchedule()
+        .thenCompose(
+            current -> {
+              var change = new ScheduleChange(current.state().choice().revision() + 1, schedule);
+              return pollUntil(
+                      change,
+                      response -> response.state().choice().revision() >= change.revision(),
+                      loop.getTimeNs())
+                  .thenAccept(response -> checkStored(response.state().choice(), change));
+            });
   }
 
-  /** Returns the first response that is {@linkplain ScheduleResponse#inEffect in effect}, or the last one at the timeout. */
+  /**
+   * Returns the first response that is {@linkplain ScheduleResponse#inEffect in effect}, or the
+   * last one at the timeout.
+   */
   public CompletableFuture<ScheduleResponse> awaitEffect() {
     return pollUntil(null, ScheduleResponse::inEffect, loop.getTimeNs());
   }
@@ -54,10 +64,15 @@ public final class ScheduleClient {
     }
   }
 
-  private CompletableFuture<ScheduleResponse> pollUntil(@Nullable ScheduleChange change, Predicate<ScheduleResponse> isDone, long startNs) {
-    return ledger.updateSchedule(change).thenCompose(response ->
-        isDone.test(response) || loop.getTimeNs() - startNs >= timeout.toNanos()
-            ? CompletableFuture.completedFuture(response)
-            : AsyncLoop.waitFor(loop, POLL_INTERVAL).thenCompose(_ -> pollUntil(change, isDone, startNs)));
+  private CompletableFuture<ScheduleResponse> pollUntil(
+      @Nullable ScheduleChange change, Predicate<ScheduleResponse> isDone, long startNs) {
+    return ledger
+        .updateSchedule(change)
+        .thenCompose(
+            response ->
+                isDone.test(response) || loop.getTimeNs() - startNs >= timeout.toNanos()
+                    ? CompletableFuture.completedFuture(response)
+                    : AsyncLoop.waitFor(loop, POLL_INTERVAL)
+                        .thenCompose(_ -> pollUntil(change, isDone, startNs)));
   }
 }

@@ -15,16 +15,24 @@ import org.jspecify.annotations.Nullable;
  */
 public record ScheduledPhase(String phase, String time, String localTime) {
   private static final int UPCOMING_COUNT = 8;
-  private static final DateTimeFormatter LOCAL_FORMAT = DateTimeFormatter.ofPattern("EEE uuuu-MM-dd HH:mm:ss VV", Locale.ENGLISH);
+  private static final DateTimeFormatter LOCAL_FORMAT =
+      DateTimeFormatter.ofPattern("EEE uuuu-MM-dd HH:mm:ss VV", Locale.ENGLISH);
 
   /** Returns the next few changes after {@code time}, or none without a schedule. */
-  public static List<ScheduledPhase> listUpcoming(@Nullable TradingSchedule schedule, Instant time) {
+  public static List<ScheduledPhase> listUpcoming(
+      @Nullable TradingSchedule schedule, Instant time) {
     if (schedule == null) {
       return List.of();
     }
-    return schedule.streamTransitionsAfter(time)
+    return schedule
+        .streamTransitionsAfter(time)
         .limit(UPCOMING_COUNT)
-        .map(next -> new ScheduledPhase(getLabel(next.action()), next.time().toString(), LOCAL_FORMAT.format(next.time().atZone(schedule.resolveZone()))))
+        .map(
+            next ->
+                new ScheduledPhase(
+                    getLabel(next.action()),
+                    next.time().toString(),
+                    LOCAL_FORMAT.format(next.time().atZone(schedule.resolveZone()))))
         .toList();
   }
 

@@ -1,28 +1,28 @@
 package com.rivanne.web.api;
 
-import java.util.Locale;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import com.rivanne.protocol.TradingPhase;
-import com.rivanne.cluster.ledger.ScheduleResponse;
-import com.rivanne.cluster.schedule.TradingSchedule;
-import com.rivanne.cluster.schedule.ScheduleProgress;
-import com.rivanne.operator.schedule.ScheduledPhase;
-import com.rivanne.operator.schedule.ScheduleClient;
-import com.rivanne.operator.control.MarketSummary;
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.ledger.ScheduleResponse;
+import com.rivanne.cluster.schedule.ScheduleProgress;
+import com.rivanne.cluster.schedule.TradingSchedule;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.InstrumentStates;
+import com.rivanne.operator.control.MarketSummary;
 import com.rivanne.operator.control.VenueControls;
+import com.rivanne.operator.schedule.ScheduleClient;
+import com.rivanne.operator.schedule.ScheduledPhase;
 import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.TradingPhase;
 import com.rivanne.web.server.SharedResult;
 import com.rivanne.web.server.WebResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +46,17 @@ final class InstrumentRoute {
       @Nullable String closingPrice,
       @Nullable String closingPriceSource) {}
 
-  private record AuctionBody(String type, @Nullable String indicativePrice, String indicativeVolume, String surplus, @Nullable String surplusSide) {}
+  private record AuctionBody(
+      String type,
+      @Nullable String indicativePrice,
+      String indicativeVolume,
+      String surplus,
+      @Nullable String surplusSide) {}
 
   private record InstrumentsBody(List<InstrumentBody> instruments, Map<String, Long> stateCounts) {}
 
-  private record ScheduleBody(@Nullable String timeZone, @Nullable String phase, List<ScheduledPhase> upcoming) {}
+  private record ScheduleBody(
+      @Nullable String timeZone, @Nullable String phase, List<ScheduledPhase> upcoming) {}
 
   InstrumentRoute(OperatorSession peers) {
     this.peers = peers;
@@ -61,40 +67,58 @@ final class InstrumentRoute {
 
   CompletableFuture<WebResponse> listInstruments(Caller caller, Fields fields) {
     fields.allowFields(List.of("search", "state", "limit"));
-    String search = fields.hasField("search") ? fields.getString("search").toUpperCase(Locale.ROOT) : "";
-    String state = fields.hasField("state") ? fields.getEnum("state", TradingPhase.class).getLabel() : null;
-    long limit = fields.hasField("limit") ? fields.getLong("limit", 0, Integer.MAX_VALUE) : Integer.MAX_VALUE;
-    return states.getResult().thenApply(current -> WebResponse.ofJson(selectInstruments(current, search, state, limit)));
+    String search =
+        fields.hasField("search") ? fields.getString("search").toUpperCase(Locale.ROOT) : "";
+    String state =
+        fields.hasField("state") ? fields.getEnum("state", TradingPhase.class).getLabel() : null;
+    long limit =
+        fields.hasField("limit")
+            ? fields.getLong("limit", 0, Integer.MAX_VALUE)
+            : Integer.MAX_VALUE;
+    return states
+        .getResult()
+        .thenApply(current -> WebResponse.ofJson(selectInstruments(current, search, state, limit)));
   }
 
   CompletableFuture<WebResponse> describeSchedule(Caller caller, Fields fields) {
     fields.allowFields(List.of());
-    return schedule.getResult().thenApply(response -> {
-      TradingSchedule current = response.state().choice().schedule();
-      ScheduleProgress progress = response.state().progress();
-      Instant now = Instant.EPOCH.plus(peers.getEventLoop().getWallTimeUs(), ChronoUnit.MICROS);
-      return WebResponse.ofJson(new ScheduleBody(
-          current == null ? null : current.timeZone(),
-          current == null || progress == null ? null : ScheduledPhase.getLabel(progress.step().action()),
-          ScheduledPhase.listUpcoming(current, now)));
-    });
+    return schedule
+        .getResult()
+        .thenApply(
+            response -> {
+              TradingSchedule current = response.state().choice().schedule();
+              ScheduleProgress progress = response.state().progress();
+              Instant now =
+                  Instant.EPOCH.plus(peers.getEventLoop().getWallTimeUs(), ChronoUnit.MICROS);
+              return WebResponse.ofJson(
+                  new ScheduleBody(
+                      current == null ? null : current.timeZone(),
+                      current == null || progress == null
+                          ? null
+                          : ScheduledPhase.getLabel(progress.step().action()),
+                      ScheduledPhase.listUpcoming(current, now)));
+            });
   }
 
-  private InstrumentsBody selectInstruments(InstrumentStates current, String search, @Nullable String state, long limit) {
+  private InstrumentsBody selectInstruments(
+      InstrumentStates current, String search, @Nullable String state, long limit) {
     List<InstrumentBody> selected = new ArrayList<>();
     Map<String, Long> stateCounts = new TreeMap<>();
     // The shards' answers update the listing of peers, while the caller's session may lag.
     for (InstrumentConfig instrument : peers.getConfig().instruments()) {
       String ownState = current.describeState(instrument.id(), instrument.shard());
       stateCounts.merge(ownState, 1L, Long::sum);
-      if (selected.size() < limit && (state == null || state.equals(ownState)) && instrument.symbol().toUpperCase(Locale.ROOT).contains(search)) {
+      if (selected.size() < limit
+          && (state == null || state.equals(ownState))
+          && instrument.symbol().toUpperCase(Locale.ROOT).contains(search)) {
         selected.add(describeInstrument(instrument, current));
       }
     }
     return new InstrumentsBody(selected, stateCounts);
   }
 
-  private static InstrumentBody describeInstrument(InstrumentConfig instrument, InstrumentStates states) {
+  private static InstrumentBody describeInstrument(
+      InstrumentConfig instrument, InstrumentStates states) {
     InstrumentStates.Band band = states.findBand(instrument.id());
     MarketSummary market = states.summarizeMarket(instrument.id());
     String auctionType = market.auctionType();
@@ -104,7 +128,14 @@ final class InstrumentRoute {
         states.describeState(instrument.id(), instrument.shard()),
         band == null ? null : Objects.toString(band.lowerPrice(), null),
         band == null ? null : Objects.toString(band.upperPrice(), null),
-        auctionType == null ? null : new AuctionBody(auctionType, Objects.toString(market.indicativePrice(), null), String.valueOf(market.indicativeVolume()), String.valueOf(market.surplus()), market.surplusSide()),
+        auctionType == null
+            ? null
+            : new AuctionBody(
+                auctionType,
+                Objects.toString(market.indicativePrice(), null),
+                String.valueOf(market.indicativeVolume()),
+                String.valueOf(market.surplus()),
+                market.surplusSide()),
         Objects.toString(market.referencePrice(), null),
         Objects.toString(market.openingPrice(), null),
         Objects.toString(market.closingPrice(), null),

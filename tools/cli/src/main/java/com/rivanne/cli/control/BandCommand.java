@@ -6,7 +6,6 @@ import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.console.InputException;
 import com.rivanne.operator.control.VenueControls;
-import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
 import java.util.Collection;
 import java.util.List;

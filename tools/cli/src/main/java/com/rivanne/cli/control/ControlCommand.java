@@ -1,23 +1,23 @@
 package com.rivanne.cli.control;
 
-import com.rivanne.cluster.control.PriceBand;
-import com.rivanne.protocol.Prices;
-import org.jspecify.annotations.Nullable;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
+import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.operator.control.ShardAnswers;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.Prices;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The base of the commands that change or read the controls of a running cluster. */
@@ -62,12 +62,15 @@ abstract class ControlCommand extends ClusterCommand {
 
   /** Returns the value of {@code --reference-price}, or {@link Prices#NONE} if it is absent. */
   static long parseReferencePrice(@Nullable String text) {
-    return text == null ? Prices.NONE : parseLimit("--reference-price", text, Prices.DECIMAL_PLACES, Limits.MAX_PRICE);
+    return text == null
+        ? Prices.NONE
+        : parseLimit("--reference-price", text, Prices.DECIMAL_PLACES, Limits.MAX_PRICE);
   }
 
   /** Returns a percentage in units of 0.01%, or 0 for none. */
   static int parsePercent(String option, String text) {
-    return (int) parseLimit(option, text.replaceFirst("(?<=\\d)%$", ""), 2, PriceBand.MAX_BASIS_POINTS);
+    return (int)
+        parseLimit(option, text.replaceFirst("(?<=\\d)%$", ""), 2, PriceBand.MAX_BASIS_POINTS);
   }
 
   /** Returns {@code text} in units of its last decimal place, or 0 for no limit. */

@@ -1,13 +1,13 @@
 package com.rivanne.cli.control;
 
-import com.rivanne.cluster.control.VolatilityRanges;
-import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.InstrumentBand;
+import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ShardControls;
+import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.configuration.FirmRanges;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.output.RowWriter;
@@ -68,7 +68,11 @@ public final class ControlsCommand extends ControlCommand {
                       shard.toString());
                 }
                 for (InstrumentStatus status : outcome.auctions().instruments()) {
-                  writeRanges(rows, status.ranges(), current.instruments().get(status.instrumentId()).symbol(), shard);
+                  writeRanges(
+                      rows,
+                      status.ranges(),
+                      current.instruments().get(status.instrumentId()).symbol(),
+                      shard);
                 }
                 for (int id : outcome.controls().phases().keySet()) {
                   rows.writeRow(
@@ -96,12 +100,23 @@ public final class ControlsCommand extends ControlCommand {
     }
   }
 
-  private static void writeRanges(RowWriter rows, @Nullable VolatilityRanges ranges, String symbol, Integer shard) {
+  private static void writeRanges(
+      RowWriter rows, @Nullable VolatilityRanges ranges, String symbol, Integer shard) {
     if (ranges != null) {
-      rows.writeRow("dynamic_percent", symbol, null, BigDecimal.valueOf(ranges.dynamicBasisPoints(), 2), shard.toString());
+      rows.writeRow(
+          "dynamic_percent",
+          symbol,
+          null,
+          BigDecimal.valueOf(ranges.dynamicBasisPoints(), 2),
+          shard.toString());
     }
     if (ranges != null && ranges.staticBasisPoints() > 0) {
-      rows.writeRow("static_percent", symbol, null, BigDecimal.valueOf(ranges.staticBasisPoints(), 2), shard.toString());
+      rows.writeRow(
+          "static_percent",
+          symbol,
+          null,
+          BigDecimal.valueOf(ranges.staticBasisPoints(), 2),
+          shard.toString());
     }
   }
 

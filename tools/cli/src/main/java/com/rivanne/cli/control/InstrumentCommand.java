@@ -1,19 +1,18 @@
 package com.rivanne.cli.control;
 
-import java.util.List;
+import com.rivanne.cli.common.ClusterOption;
 import com.rivanne.cluster.control.AuctionCommand.SetClosed;
 import com.rivanne.cluster.control.ShardCommand;
-import com.rivanne.cli.common.ClusterOption;
-import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
-import com.rivanne.operator.control.VenueControls;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** Groups the operator's commands for instruments. */
 @Command(
     name = "instrument",
-    description = "List, add, halt, resume, open or close instruments, or set their bands and ranges.",
+    description =
+        "List, add, halt, resume, open or close instruments, or set their bands and ranges.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ListInstrumentsCommand.class,
@@ -46,7 +45,9 @@ public final class InstrumentCommand {
     }
   }
 
-  @Command(name = "open", description = "Start continuous trading of closed instruments, without an auction.")
+  @Command(
+      name = "open",
+      description = "Start continuous trading of closed instruments, without an auction.")
   static final class OpenCommand extends PhaseCommand {
     @Override
     ShardCommand createCommand(List<Integer> instrumentIds) {
@@ -54,7 +55,9 @@ public final class InstrumentCommand {
     }
   }
 
-  @Command(name = "close", description = "Close instruments that are not in an auction. Resting orders stay.")
+  @Command(
+      name = "close",
+      description = "Close instruments that are not in an auction. Resting orders stay.")
   static final class CloseCommand extends PhaseCommand {
     @Override
     ShardCommand createCommand(List<Integer> instrumentIds) {

@@ -1,22 +1,22 @@
 package com.rivanne.cli.control;
 
-import com.rivanne.protocol.TradingPhase;
-import com.rivanne.cluster.control.InstrumentStatus;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
+import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.console.InputException;
 import com.rivanne.operator.control.VenueControls;
+import com.rivanne.protocol.TradingPhase;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -37,7 +37,9 @@ final class InstrumentSelection {
       VenueControls venue, ClusterConfig config, Function<List<Integer>, ShardCommand> command) {
     List<InstrumentConfig> instruments = resolveInstruments(config);
     return ControlCommand.awaitOutcomes(
-        instruments == null ? venue.changeAllInstruments(command) : venue.changeInstruments(instruments, command));
+        instruments == null
+            ? venue.changeAllInstruments(command)
+            : venue.changeInstruments(instruments, command));
   }
 
   /** Returns the named instruments, or null for all. */
@@ -58,26 +60,39 @@ final class InstrumentSelection {
     outcomes.stream()
         .flatMap(outcome -> outcome.auctions().instruments().stream())
         .sorted(Comparator.comparingInt(InstrumentStatus::instrumentId))
-        .forEach(status -> {
-          String symbol = config.instruments().get(status.instrumentId()).symbol();
-          if (includesSymbol(symbol)) {
-            symbolsByPhase.computeIfAbsent(describePhase(status), _ -> new ArrayList<>()).add(symbol);
-          }
-        });
+        .forEach(
+            status -> {
+              String symbol = config.instruments().get(status.instrumentId()).symbol();
+              if (includesSymbol(symbol)) {
+                symbolsByPhase
+                    .computeIfAbsent(describePhase(status), _ -> new ArrayList<>())
+                    .add(symbol);
+              }
+            });
     return symbolsByPhase.entrySet().stream()
-        .map(phase -> phase.getKey() + ": " + (symbolsByPhase.size() == 1 ? describeInstruments() : abbreviateSymbols(phase.getValue())))
+        .map(
+            phase ->
+                phase.getKey()
+                    + ": "
+                    + (symbolsByPhase.size() == 1
+                        ? describeInstruments()
+                        : abbreviateSymbols(phase.getValue())))
         .toList();
   }
 
   static String abbreviateSymbols(List<String> listed) {
     String first = String.join(" ", listed.subList(0, Math.min(listed.size(), MAX_LISTED_SYMBOLS)));
-    return listed.size() > MAX_LISTED_SYMBOLS ? first + " and " + (listed.size() - MAX_LISTED_SYMBOLS) + " more" : first;
+    return listed.size() > MAX_LISTED_SYMBOLS
+        ? first + " and " + (listed.size() - MAX_LISTED_SYMBOLS) + " more"
+        : first;
   }
 
   private static String describePhase(InstrumentStatus status) {
     InstrumentStatus.Auction auction = status.auction();
     String phase = status.phase().getLabel();
-    return auction != null && status.phase() == TradingPhase.AUCTION ? auction.type().getLabel() + " " + phase : phase;
+    return auction != null && status.phase() == TradingPhase.AUCTION
+        ? auction.type().getLabel() + " " + phase
+        : phase;
   }
 
   boolean includesSymbol(String symbol) {

@@ -1,8 +1,8 @@
 package com.rivanne.cli.control;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.operator.control.VenueControls;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.operator.control.VenueControls;
 import java.util.List;
 import picocli.CommandLine.Mixin;
 

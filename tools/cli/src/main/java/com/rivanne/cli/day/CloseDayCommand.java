@@ -1,24 +1,24 @@
 package com.rivanne.cli.day;
 
-import com.rivanne.cluster.day.TradingCalendar;
-import java.util.List;
-import com.rivanne.protocol.AuctionType;
-import com.rivanne.protocol.TradingPhase;
-import com.rivanne.cluster.control.InstrumentStatus;
-import com.rivanne.operator.control.VenueControls;
 import com.rivanne.archive.DayCommands;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.ReadTimeoutOption;
 import com.rivanne.cli.common.SecondsConverter;
+import com.rivanne.cluster.control.InstrumentStatus;
+import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
+import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.EpochRange;
 import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.TradingPhase;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -90,14 +90,21 @@ final class CloseDayCommand extends ClusterCommand {
   /** A shard that does not answer is no obstacle, because the close completes without it. */
   private static void checkClosingAuctions(OperatorConnection connection) {
     VenueControls venue = new VenueControls(connection.getSession(), SHARD_TIMEOUT);
-    List<InstrumentStatus> running = venue.readStates().join().values().values().stream()
-        .flatMap(outcome -> outcome.auctions().instruments().stream())
-        .filter(status -> status.phase() == TradingPhase.AUCTION && status.auction() != null && status.auction().type() == AuctionType.CLOSING)
-        .toList();
+    List<InstrumentStatus> running =
+        venue.readStates().join().values().values().stream()
+            .flatMap(outcome -> outcome.auctions().instruments().stream())
+            .filter(
+                status ->
+                    status.phase() == TradingPhase.AUCTION
+                        && status.auction() != null
+                        && status.auction().type() == AuctionType.CLOSING)
+            .toList();
     if (!running.isEmpty()) {
       throw new CommandException(
           "the closing auction of %s is running, with %d in all, and its orders would expire without trading; wait for its end, or run 'rivanne auction end'"
-              .formatted(venue.getConfig().instruments().get(running.getFirst().instrumentId()).symbol(), running.size()));
+              .formatted(
+                  venue.getConfig().instruments().get(running.getFirst().instrumentId()).symbol(),
+                  running.size()));
     }
   }
 }

@@ -4,7 +4,6 @@ import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.ReadTimeoutOption;
 import com.rivanne.cluster.control.InstrumentClose;
-import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
@@ -36,21 +35,32 @@ final class ClosingPricesCommand extends ClusterCommand {
       LedgerClient ledger = new LedgerClient(connection.getSession(), timeoutOption.getTimeout());
       int openDay = ledger.readCalendar().join().calendar().getOpenDay();
       if (day < 1 || day >= openDay) {
-        throw new InputException("day " + day + " is not closed; the open day is " + openDay + ", whose prices 'rivanne auction list' shows");
+        throw new InputException(
+            "day "
+                + day
+                + " is not closed; the open day is "
+                + openDay
+                + ", whose prices 'rivanne auction list' shows");
       }
       VenueControls venue = new VenueControls(connection.getSession(), timeoutOption.getTimeout());
       venue.refreshListing(Duration.ZERO).join();
-      List<InstrumentClose> closes = venue.readClosingPrices(day).join().requireAll("try again").stream()
-          .flatMap(prices -> prices.closes().stream())
-          .sorted(Comparator.comparingInt(InstrumentClose::instrumentId))
-          .toList();
+      List<InstrumentClose> closes =
+          venue.readClosingPrices(day).join().requireAll("try again").stream()
+              .flatMap(prices -> prices.closes().stream())
+              .sorted(Comparator.comparingInt(InstrumentClose::instrumentId))
+              .toList();
       // Checked last, because shards forget the prices only after the ledger shows the archiving.
       if (day <= ledger.readCalendar().join().calendar().schedule().archivedDay()) {
-        throw new CommandException("day " + day + " is archived, and its archive has the closing prices");
+        throw new CommandException(
+            "day " + day + " is archived, and its archive has the closing prices");
       }
-      try (RowWriter rows = format.getFormat().openRowWriter(getOut(), "instrument", "closing_price", "source")) {
+      try (RowWriter rows =
+          format.getFormat().openRowWriter(getOut(), "instrument", "closing_price", "source")) {
         for (InstrumentClose close : closes) {
-          rows.writeRow(venue.getConfig().instruments().get(close.instrumentId()).symbol(), Prices.toDecimal(close.close().price()), close.close().source().getLabel());
+          rows.writeRow(
+              venue.getConfig().instruments().get(close.instrumentId()).symbol(),
+              Prices.toDecimal(close.close().price()),
+              close.close().source().getLabel());
         }
       }
     }

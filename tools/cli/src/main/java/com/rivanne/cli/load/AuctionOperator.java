@@ -1,7 +1,7 @@
 package com.rivanne.cli.load;
 
-import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
 import com.rivanne.load.LoadException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.VenueControls;
@@ -27,18 +27,27 @@ final class AuctionOperator {
   }
 
   CompletableFuture<?> startAuctions(List<Integer> instrumentIds) {
-    return venue.changeInstruments(listInstruments(instrumentIds), ids -> new StartAuctions(ids, AuctionType.OPENING, Prices.NONE))
-        .thenAccept(answers -> answers.requireAll("end the others' auctions with 'rivanne auction end --all'"));
+    return venue
+        .changeInstruments(
+            listInstruments(instrumentIds),
+            ids -> new StartAuctions(ids, AuctionType.OPENING, Prices.NONE))
+        .thenAccept(
+            answers ->
+                answers.requireAll("end the others' auctions with 'rivanne auction end --all'"));
   }
 
   CompletableFuture<?> endAuctions(List<Integer> instrumentIds) {
-    progressListener.accept("Ending the opening auctions of " + instrumentIds.size() + " instruments");
-    return venue.endAuctions(listInstruments(instrumentIds), timeout)
-        .thenAccept(answers -> {
-          if (answers.requireAll("run 'rivanne auction end --all'").stream().anyMatch(result -> !result.pending().isEmpty())) {
-            throw new LoadException("some opening auctions are halted or postponed");
-          }
-        });
+    progressListener.accept(
+        "Ending the opening auctions of " + instrumentIds.size() + " instruments");
+    return venue
+        .endAuctions(listInstruments(instrumentIds), timeout)
+        .thenAccept(
+            answers -> {
+              if (answers.requireAll("run 'rivanne auction end --all'").stream()
+                  .anyMatch(result -> !result.pending().isEmpty())) {
+                throw new LoadException("some opening auctions are halted or postponed");
+              }
+            });
   }
 
   private List<InstrumentConfig> listInstruments(List<Integer> instrumentIds) {

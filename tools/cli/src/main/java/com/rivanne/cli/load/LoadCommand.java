@@ -1,6 +1,5 @@
 package com.rivanne.cli.load;
 
-import com.rivanne.orchestration.OperatorConnection;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -20,6 +19,7 @@ import com.rivanne.load.workload.InvalidWorkloadException;
 import com.rivanne.load.workload.Settings;
 import com.rivanne.load.workload.Workload;
 import com.rivanne.load.workload.WorkloadLoader;
+import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
 import java.time.Duration;
@@ -139,7 +139,10 @@ public final class LoadCommand extends ClusterCommand {
     LoadWarmUp.warmUp(
         workload,
         new CertificateFiles(getClusterDirectory()).readCredential(NodeCredential.OPERATOR_NAME));
-    LoadReport report = workload.hasOpeningAuction() ? runWithAuctions(runner, workload, options) : runWorkload(runner, workload, options);
+    LoadReport report =
+        workload.hasOpeningAuction()
+            ? runWithAuctions(runner, workload, options)
+            : runWorkload(runner, workload, options);
 
     printReport(report);
     report.violations().forEach(violation -> getErr().println("verification failed: " + violation));
@@ -155,9 +158,11 @@ public final class LoadCommand extends ClusterCommand {
         : LoadRunner.chooseThreadCountForOwnHost();
   }
 
-  private LoadReport runWithAuctions(LoadRunner runner, Workload workload, LoadOptions options) throws IOException {
+  private LoadReport runWithAuctions(LoadRunner runner, Workload workload, LoadOptions options)
+      throws IOException {
     try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
-      var auctions = new AuctionOperator(connection.getSession(), AUCTION_TIMEOUT, getErr()::println);
+      var auctions =
+          new AuctionOperator(connection.getSession(), AUCTION_TIMEOUT, getErr()::println);
       return runWorkload(runner.withAuctions(auctions), workload, options);
     }
   }

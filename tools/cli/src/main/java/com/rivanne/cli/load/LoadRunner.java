@@ -1,7 +1,5 @@
 package com.rivanne.cli.load;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.console.CommandException;
@@ -22,14 +20,20 @@ import com.rivanne.transport.netty.NettyEventLoops;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a workload over real connections, on threads of its own. */
-public record LoadRunner(ClientCredential credential, int threadCount, boolean pinsLoops, @Nullable AuctionOperator auctions) {
+public record LoadRunner(
+    ClientCredential credential,
+    int threadCount,
+    boolean pinsLoops,
+    @Nullable AuctionOperator auctions) {
   // At low rates nearly every message takes a system call of its own.
   private static final double RATE_PER_THREAD = 20_000;
   // The other cores are left to a cluster on the same machine.
@@ -47,7 +51,8 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
     return new LoadRunner(
         ClientCredential.load(directory.requireCluster().getOperatorCredentialFile()),
         threadCount,
-        /* pinsLoops= */ true, null);
+        /* pinsLoops= */ true,
+        null);
   }
 
   LoadRunner withAuctions(AuctionOperator operator) {
@@ -80,7 +85,8 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
       BooleanSupplier stopCondition) {
     LoadRun run = new LoadRun(getClusterAccess(), workload, options);
     return runOnLoops(
-        loops -> run.start(loops, new Observer(progressListener, stopCondition, _ -> {}, auctions)));
+        loops ->
+            run.start(loops, new Observer(progressListener, stopCondition, _ -> {}, auctions)));
   }
 
   /** Waits for {@code otherCount} processes to join at {@code address}, and runs with them. */
@@ -103,7 +109,10 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
   boolean joinRun(CoordinatorAddress address, Duration timeout) {
     Observer observer =
         new Observer(
-            _ -> {}, () -> false, workload -> LoadWarmUp.warmUp(workload, address.operator()), null);
+            _ -> {},
+            () -> false,
+            workload -> LoadWarmUp.warmUp(workload, address.operator()),
+            null);
     try (NettyEventLoops control = address.openDialer()) {
       EventLoop controlLoop = control.getEventLoops().getFirst();
       return runOnLoops(
@@ -139,7 +148,8 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
   private record Observer(
       Consumer<LoadProgress> progressListener,
       BooleanSupplier stopCondition,
-      Consumer<Workload> joinListener, @Nullable AuctionOperator auctions)
+      Consumer<Workload> joinListener,
+      @Nullable AuctionOperator auctions)
       implements RunObserver {
     @Override
     public void onJoined(Workload workload) {
@@ -159,7 +169,9 @@ public record LoadRunner(ClientCredential credential, int threadCount, boolean p
 
     @Override
     public CompletableFuture<?> startAuctions(List<Integer> instrumentIds) {
-      return auctions == null ? RunObserver.super.startAuctions(instrumentIds) : auctions.startAuctions(instrumentIds);
+      return auctions == null
+          ? RunObserver.super.startAuctions(instrumentIds)
+          : auctions.startAuctions(instrumentIds);
     }
 
     @Override

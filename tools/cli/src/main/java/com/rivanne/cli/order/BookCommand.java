@@ -1,9 +1,5 @@
 package com.rivanne.cli.order;
 
-import com.rivanne.protocol.TradingPhase;
-import com.rivanne.protocol.ClosingPrice;
-import com.rivanne.protocol.AuctionIndication;
-import com.rivanne.protocol.AuctionType;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.SymbolResolver;
@@ -17,11 +13,15 @@ import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.RowWriter;
+import com.rivanne.protocol.AuctionIndication;
+import com.rivanne.protocol.AuctionType;
+import com.rivanne.protocol.ClosingPrice;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.Timestamps;
+import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -128,7 +128,11 @@ public final class BookCommand extends ClusterCommand {
     }
     long auctionCount = snapshots.values().stream().filter(Snapshot::isInAuction).count();
     if (auctionCount > 0) {
-      getErr().println("books in an auction show no levels (" + auctionCount + " here); see 'rivanne auction list'");
+      getErr()
+          .println(
+              "books in an auction show no levels ("
+                  + auctionCount
+                  + " here); see 'rivanne auction list'");
     }
   }
 
@@ -148,7 +152,8 @@ public final class BookCommand extends ClusterCommand {
     return format.getFormat().openRowWriter(getOut(), columns.toArray(String[]::new));
   }
 
-  private record Snapshot(String instrument, long sequence, boolean isInAuction, List<PriceLevel> levels) {
+  private record Snapshot(
+      String instrument, long sequence, boolean isInAuction, List<PriceLevel> levels) {
     static Snapshot copyOf(DepthBook book, int depth) {
       return new Snapshot(
           book.getInstrument(),
@@ -191,7 +196,10 @@ public final class BookCommand extends ClusterCommand {
     public synchronized void onStateChange(DepthBook book) {
       TradingState state = book.getState();
       AuctionType auctionType = state.auctionType();
-      writeBookEvent(book, (auctionType == null ? "" : auctionType.getLabel() + "_") + state.phase().getLabel(), null);
+      writeBookEvent(
+          book,
+          (auctionType == null ? "" : auctionType.getLabel() + "_") + state.phase().getLabel(),
+          null);
       if (state.hasBand()) {
         writeBookEvent(book, "band_lower", Prices.toDecimal(state.lowerPrice()));
         writeBookEvent(book, "band_upper", Prices.toDecimal(state.upperPrice()));
@@ -203,7 +211,12 @@ public final class BookCommand extends ClusterCommand {
       AuctionIndication indication = book.getIndication();
       if (indication != null && indication.hasPrice()) {
         writeIndication(book, "indicative", null, indication.getPrice(), indication.getVolume());
-        writeIndication(book, "surplus", indication.getSurplusSide(), indication.getPrice(), indication.getSurplus());
+        writeIndication(
+            book,
+            "surplus",
+            indication.getSurplusSide(),
+            indication.getPrice(),
+            indication.getSurplus());
       } else if (indication != null) {
         writeIndication(book, "best", Side.BUY, indication.buyPrice(), indication.buyQuantity());
         writeIndication(book, "best", Side.SELL, indication.sellPrice(), indication.sellQuantity());
@@ -253,8 +266,16 @@ public final class BookCommand extends ClusterCommand {
       rows.flush();
     }
 
-    private void writeIndication(DepthBook book, String event, @Nullable Side side, long price, long quantity) {
-      rows.writeRow(book.getInstrument(), event, book.getSequence(), Side.getLabelOrNull(side), price == Prices.NONE ? null : Prices.toDecimal(price), quantity, Timestamps.formatTime(book.getTime()));
+    private void writeIndication(
+        DepthBook book, String event, @Nullable Side side, long price, long quantity) {
+      rows.writeRow(
+          book.getInstrument(),
+          event,
+          book.getSequence(),
+          Side.getLabelOrNull(side),
+          price == Prices.NONE ? null : Prices.toDecimal(price),
+          quantity,
+          Timestamps.formatTime(book.getTime()));
     }
 
     private void writeBookEvent(DepthBook book, String event, @Nullable BigDecimal price) {

@@ -3,16 +3,15 @@ package com.rivanne.cli.schedule;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.ClusterOption;
 import com.rivanne.cli.common.SecondsConverter;
-import com.rivanne.console.CommandException;
-import com.rivanne.console.InputException;
-import com.rivanne.console.ExitCode;
-import com.rivanne.console.output.OutputFormat;
-import com.rivanne.console.output.RowWriter;
 import com.rivanne.cluster.ledger.ScheduleResponse;
 import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.cluster.schedule.ScheduleState;
 import com.rivanne.cluster.schedule.TradingSchedule;
 import com.rivanne.configuration.schedule.ScheduleFile;
+import com.rivanne.console.CommandException;
+import com.rivanne.console.ExitCode;
+import com.rivanne.console.output.OutputFormat;
+import com.rivanne.console.output.RowWriter;
 import com.rivanne.operator.schedule.ScheduleClient;
 import com.rivanne.operator.schedule.ScheduledPhase;
 import com.rivanne.orchestration.OperatorConnection;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,12 +30,20 @@ import picocli.CommandLine.Parameters;
     name = "schedule",
     description = "Set, show or clear the schedule that opens and closes the venue.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {ScheduleCommand.SetCommand.class, ScheduleCommand.ShowCommand.class, ScheduleCommand.ClearCommand.class})
+    subcommands = {
+      ScheduleCommand.SetCommand.class,
+      ScheduleCommand.ShowCommand.class,
+      ScheduleCommand.ClearCommand.class
+    })
 public final class ScheduleCommand {
   @Mixin ClusterOption cluster = new ClusterOption();
 
   abstract static class LedgerCommand extends ClusterCommand {
-    @Option(names = "--timeout", paramLabel = "SECONDS", converter = SecondsConverter.class, description = "How long to wait for the cluster (default: 30).")
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        converter = SecondsConverter.class,
+        description = "How long to wait for the cluster (default: 30).")
     Duration timeout = Duration.ofSeconds(30);
 
     /** Stores {@code schedule}, and waits until every shard has the phase that it prescribes. */
@@ -64,13 +70,18 @@ public final class ScheduleCommand {
       }
       ScheduleProgress progress = state.progress();
       ScheduledPhase next = ScheduledPhase.listUpcoming(schedule, Instant.now()).getFirst();
-      getErr().printf(
-          "Scheduled phase: %s. Next: %s at %s.%n",
-          progress == null ? "none yet" : ScheduledPhase.getLabel(progress.step().action()), next.phase(), next.localTime());
+      getErr()
+          .printf(
+              "Scheduled phase: %s. Next: %s at %s.%n",
+              progress == null ? "none yet" : ScheduledPhase.getLabel(progress.step().action()),
+              next.phase(),
+              next.localTime());
     }
   }
 
-  @Command(name = "set", description = "Replace the schedule. Instruments enter the phase that it prescribes for now.")
+  @Command(
+      name = "set",
+      description = "Replace the schedule. Instruments enter the phase that it prescribes for now.")
   static final class SetCommand extends LedgerCommand {
     @Parameters(paramLabel = "FILE", description = "The schedule, as TOML; see docs/schedule.md.")
     Path file = Path.of("");
@@ -89,9 +100,14 @@ public final class ScheduleCommand {
     }
   }
 
-  @Command(name = "show", description = "Print the schedule as TOML, or with --format its next changes of phase.")
+  @Command(
+      name = "show",
+      description = "Print the schedule as TOML, or with --format its next changes of phase.")
   static final class ShowCommand extends LedgerCommand {
-    @Option(names = "--format", paramLabel = "FORMAT", description = "One of ${COMPLETION-CANDIDATES}.")
+    @Option(
+        names = "--format",
+        paramLabel = "FORMAT",
+        description = "One of ${COMPLETION-CANDIDATES}.")
     @Nullable OutputFormat format;
 
     @Override
@@ -103,7 +119,8 @@ public final class ScheduleCommand {
       TradingSchedule schedule = state.choice().schedule();
       if (format != null) {
         try (RowWriter rows = format.openRowWriter(getOut(), "phase", "time", "local_time")) {
-          ScheduledPhase.listUpcoming(schedule, Instant.now()).forEach(next -> rows.writeRow(next.phase(), next.time(), next.localTime()));
+          ScheduledPhase.listUpcoming(schedule, Instant.now())
+              .forEach(next -> rows.writeRow(next.phase(), next.time(), next.localTime()));
         }
       } else if (schedule != null) {
         getOut().print(ScheduleFile.formatSchedule(schedule));
