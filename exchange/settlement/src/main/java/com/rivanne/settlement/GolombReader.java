@@ -7,6 +7,7 @@ import com.rivanne.codec.MalformedDataException;
 final class GolombReader {
   private final byte[] bytes;
   private int bitOffset;
+  private long secondValue;
 
   GolombReader(byte[] bytes) {
     this.bytes = bytes;
@@ -29,26 +30,29 @@ final class GolombReader {
     return decodeValue(bits, zeroCount, order);
   }
 
-  /** Reads {@code pairCount} pairs of codes. The first of each pair must be below 2^31. */
-  void readPairs(
-      int firstOrder, int secondOrder, int[] firstValues, long[] secondValues, int pairCount) {
-    for (int index = 0; index < pairCount; index++) {
-      // Each code must wait for the length of the one before, so one load for both is faster.
-      long bits = peekBits();
-      int firstZeroCount = Long.numberOfTrailingZeros(bits);
-      int firstBitCount = 2 * firstZeroCount + 1 + firstOrder;
-      long secondBits = bits >>> firstBitCount;
-      int secondZeroCount = Long.numberOfTrailingZeros(secondBits);
-      int bitCount = firstBitCount + 2 * secondZeroCount + 1 + secondOrder;
-      if (bitCount <= GolombWriter.MAX_CODE_BITS) {
-        bitOffset += bitCount;
-        firstValues[index] = (int) decodeValue(bits, firstZeroCount, firstOrder);
-        secondValues[index] = decodeValue(secondBits, secondZeroCount, secondOrder);
-      } else {
-        firstValues[index] = (int) readCode(firstOrder);
-        secondValues[index] = readCode(secondOrder);
-      }
+  /**
+   * Reads two codes. Returns the first, and keeps the second for {@link #getSecondValue}. Each code
+   * must wait for the length of the one before, so one load for both is faster.
+   */
+  long readPair(int firstOrder, int secondOrder) {
+    long bits = peekBits();
+    int firstZeroCount = Long.numberOfTrailingZeros(bits);
+    int firstBitCount = 2 * firstZeroCount + 1 + firstOrder;
+    long secondBits = bits >>> firstBitCount;
+    int secondZeroCount = Long.numberOfTrailingZeros(secondBits);
+    int bitCount = firstBitCount + 2 * secondZeroCount + 1 + secondOrder;
+    if (bitCount > GolombWriter.MAX_CODE_BITS) {
+      long firstValue = readCode(firstOrder);
+      secondValue = readCode(secondOrder);
+      return firstValue;
     }
+    bitOffset += bitCount;
+    secondValue = decodeValue(secondBits, secondZeroCount, secondOrder);
+    return decodeValue(bits, firstZeroCount, firstOrder);
+  }
+
+  long getSecondValue() {
+    return secondValue;
   }
 
   /** Reads a code whose value must be below {@code limit}. */

@@ -5,44 +5,52 @@ import java.util.Arrays;
 
 /** Signed 128-bit sums in an array that grows to the highest index in use. */
 final class Int128Sums {
-  // The halves of a sum are adjacent, so an addition touches one cache line.
-  private long[] halves = new long[0];
+  // A sum is its carry times 2^64, plus its signed low word. An addition rarely touches the carry.
+  private long[] lows = new long[0];
+  private long[] carries = new long[0];
 
   /** Returns a bound on the indexes in use. Every sum at or above it is zero. */
   int getCapacity() {
-    return halves.length / 2;
+    return lows.length;
   }
 
   long getHigh(int index) {
-    return halves[2 * index];
+    return carries[index] + Int128.extendSign(lows[index]);
   }
 
   long getLow(int index) {
-    return halves[2 * index + 1];
+    return lows[index];
   }
 
   boolean isZero(int index) {
-    return (getHigh(index) | getLow(index)) == 0;
+    return (carries[index] | lows[index]) == 0;
   }
 
   void resetSum(int index) {
-    halves[2 * index] = 0;
-    halves[2 * index + 1] = 0;
+    lows[index] = 0;
+    carries[index] = 0;
   }
 
   void ensureCapacity(int capacity) {
-    if (capacity > getCapacity()) {
-      halves = Arrays.copyOf(halves, Math.max(2 * capacity, 2 * halves.length));
+    if (capacity > lows.length) {
+      lows = Arrays.copyOf(lows, Math.max(capacity, 2 * lows.length));
+      carries = Arrays.copyOf(carries, lows.length);
     }
   }
 
   void addValue(int index, long value) {
-    addValue(index, Int128.extendSign(value), value);
+    ensureCapacity(index + 1);
+    long low = lows[index];
+    long sum = low + value;
+    lows[index] = sum;
+    boolean overflows = ((low ^ sum) & (value ^ sum)) < 0;
+    if (overflows) {
+      carries[index] += Long.signum(value);
+    }
   }
 
   void addValue(int index, long high, long low) {
-    ensureCapacity(index + 1);
-    halves[2 * index] = Int128.addHigh(getHigh(index), getLow(index), high, low);
-    halves[2 * index + 1] += low;
+    addValue(index, low);
+    carries[index] += high - Int128.extendSign(low);
   }
 }

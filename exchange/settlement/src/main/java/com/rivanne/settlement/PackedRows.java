@@ -1,6 +1,7 @@
 package com.rivanne.settlement;
 
 import com.rivanne.cluster.ledger.Int128;
+import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
@@ -46,12 +47,6 @@ public final class PackedRows {
   private final int[] keyOrders = new int[CLASS_COUNT];
   private final int[] changeOrders = new int[CLASS_COUNT];
   private final ByteWriter positions = new ByteWriter();
-  // The current group.
-  private long cash;
-  private int positionCount;
-  private int[] keyGaps = new int[0];
-  private int[] instrumentIds = new int[0];
-  private long[] zigzagChanges = new long[0];
 
   private PackedRows(byte[] chunk) {
     codes = new GolombReader(chunk);
@@ -107,48 +102,52 @@ public final class PackedRows {
       if (firm > lastFirm) {
         break;
       }
-      readGroup();
-      if (firm >= firstFirm) {
-        writeGroup(firm, rows);
+      int positionCount = codes.readCodeBelow(POSITION_COUNT_ORDER, MAX_COUNT);
+      int sizeClass = getSizeClass(positionCount);
+      long cashCode = codes.readCode(cashOrders[sizeClass]);
+      if (firm < firstFirm) {
+        skipPositions(positionCount, keyOrders[sizeClass], changeOrders[sizeClass]);
+        continue;
       }
+      long cash = Zigzag.decodeValue(cashCode >>> 1) * (1 + (cashCode & 1) * (UNITS_PER_CENT - 1));
       if (sums != null) {
-        sums.addGroup(firm, cash, instrumentIds, zigzagChanges, positionCount);
+        sums.startFirm(firm);
+        sums.addChange(NetsReader.CASH, cash);
       }
+      unpackPositions(firm, positionCount, keyOrders[sizeClass], changeOrders[sizeClass], sums);
+      NetsWriter.writeGroupHeader(rows, firm, Int128.extendSign(cash), cash, positions.getLength());
+      rows.writeBytes(positions);
     }
     return rows.toByteArray();
   }
 
-  private void readGroup() {
-    positionCount = codes.readCodeBelow(POSITION_COUNT_ORDER, MAX_COUNT);
-    int sizeClass = getSizeClass(positionCount);
-    long cashCode = codes.readCode(cashOrders[sizeClass]);
-    cash = Zigzag.decodeValue(cashCode >>> 1) * (1 + (cashCode & 1) * (UNITS_PER_CENT - 1));
-    if (positionCount > keyGaps.length) {
-      keyGaps = new int[2 * positionCount];
-      instrumentIds = new int[keyGaps.length];
-      zigzagChanges = new long[keyGaps.length];
+  private void skipPositions(int positionCount, int keyOrder, int changeOrder) {
+    for (int index = 0; index < positionCount; index++) {
+      codes.readPair(keyOrder, changeOrder);
     }
-    codes.readPairs(
-        keyOrders[sizeClass], changeOrders[sizeClass], keyGaps, zigzagChanges, positionCount);
   }
 
-  /** Also fills {@link #instrumentIds}. */
-  private void writeGroup(int firm, ByteWriter rows) {
+  /** One loop does everything, so that the rest overlaps the chain of the codes' lengths. */
+  private void unpackPositions(
+      int firm, int positionCount, int keyOrder, int changeOrder, @Nullable RowSums sums) {
     int keyCount = shardCount * slotCount;
     int key = -1;
     positions.clear();
     for (int index = 0; index < positionCount; index++) {
-      if (Integer.compareUnsigned(keyGaps[index], keyCount) >= 0) {
+      long keyGap = codes.readPair(keyOrder, changeOrder);
+      if (keyGap >= keyCount) {
         throw new MalformedDataException(
             "a gap of firm " + firm + " exceeds " + keyCount + " keys");
       }
-      key += 1 + keyGaps[index];
+      key += 1 + (int) keyGap;
       key -= key >= keyCount ? keyCount : 0;
       int shard = key / slotCount;
-      instrumentIds[index] = (key - shard * slotCount) * shardCount + shard;
-      NetsWriter.writeZigzagPosition(positions, instrumentIds[index], zigzagChanges[index]);
+      int instrumentId = (key - shard * slotCount) * shardCount + shard;
+      long zigzagChange = codes.getSecondValue();
+      NetsWriter.writeZigzagPosition(positions, instrumentId, zigzagChange);
+      if (sums != null) {
+        sums.addChange(instrumentId, Zigzag.decodeValue(zigzagChange));
+      }
     }
-    NetsWriter.writeGroupHeader(rows, firm, Int128.extendSign(cash), cash, positions.getLength());
-    rows.writeBytes(positions);
   }
 }

@@ -12,6 +12,7 @@ final class RowSums {
   private final Int128Sums sumsByAsset = new Int128Sums();
   private long digest;
   private int firm;
+  private long firmWeight;
 
   long getDigest() {
     return digest;
@@ -34,32 +35,23 @@ final class RowSums {
         int asset = checkAsset(reader.getAsset());
         sumsByAsset.addValue(
             asset - NetsReader.CASH, reader.getChangeHigh(), reader.getChangeLow());
-        digest +=
-            NetsDigest.getFirmWeight(firm) * NetsDigest.weighChange(asset, reader.getChangeLow());
+        digest += firmWeight * NetsDigest.weighChange(asset, reader.getChangeLow());
       }
     }
   }
 
-  /** Adds the rows of {@code newFirm}: its cash, and the first {@code positionCount} elements. */
-  void addGroup(
-      int newFirm, long cash, int[] instrumentIds, long[] zigzagChanges, int positionCount) {
-    startFirm(newFirm);
-    sumsByAsset.addValue(0, cash);
-    long weighedSum = NetsDigest.weighChange(NetsReader.CASH, cash);
-    for (int index = 0; index < positionCount; index++) {
-      int asset = checkAsset(instrumentIds[index]);
-      long change = Zigzag.decodeValue(zigzagChanges[index]);
-      sumsByAsset.addValue(asset - NetsReader.CASH, change);
-      weighedSum += NetsDigest.weighChange(asset, change);
-    }
-    digest += NetsDigest.getFirmWeight(firm) * weighedSum;
+  /** Adds a row of the firm that has been started last. */
+  void addChange(int asset, long change) {
+    sumsByAsset.addValue(checkAsset(asset) - NetsReader.CASH, change);
+    digest += firmWeight * NetsDigest.weighChange(asset, change);
   }
 
-  private void startFirm(int newFirm) {
+  void startFirm(int newFirm) {
     if (newFirm <= firm || newFirm > EpochStore.MAX_FIRM) {
       throw new MalformedDataException("firm " + newFirm + " cannot follow firm " + firm);
     }
     firm = newFirm;
+    firmWeight = NetsDigest.getFirmWeight(newFirm);
   }
 
   private static int checkAsset(int asset) {
