@@ -128,17 +128,23 @@ final class AnswerBatch {
       int offset = RESULT_WORDS * index;
       long key = resultKeys[index];
       Reason reason = Reason.fromCode((int) results[offset + REASON_CODE]);
-      if (tracker.recordResult(key, reason, results[offset + ORDER_ID])) {
-        firstResultCount++;
-        int phaseIndex = tracker.getPhaseIndex(key);
-        long latencyNs = nowNs - tracker.getScheduledNs(key);
-        measurements.recordAckLatency(phaseIndex, tracker.getShard(key), latencyNs);
-        if (results[offset + RECONNECTED_FLAG] != 0) {
-          measurements.recordReconnectedAckLatency(phaseIndex, latencyNs);
+      if (!tracker.recordResult(key, reason, results[offset + ORDER_ID])) {
+        continue;
+      }
+      int phaseIndex = tracker.getPhaseIndex(key);
+      int instrumentId = tracker.getInstrumentId(key);
+      long latencyNs = nowNs - tracker.getScheduledNs(key);
+      if (reason != Reason.NONE) {
+        if (RequestTracker.isRefusal(reason)) {
+          measurements.recordFailedAttempt(phaseIndex, instrumentId, reason, latencyNs);
+          continue;
         }
-        if (reason != Reason.NONE) {
-          measurements.recordRejection(phaseIndex);
-        }
+        measurements.recordRejection(phaseIndex);
+      }
+      firstResultCount++;
+      measurements.recordAckLatency(phaseIndex, tracker.getShard(key), instrumentId, latencyNs);
+      if (results[offset + RECONNECTED_FLAG] != 0) {
+        measurements.recordReconnectedAckLatency(phaseIndex, latencyNs);
       }
     }
     measurements.recordArrivals(firstResultCount, nowNs);

@@ -5,6 +5,7 @@ import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.SessionGroup;
 import com.rivanne.client.SessionListener;
+import com.rivanne.load.workload.FirmOptions;
 import com.rivanne.transport.Endpoint;
 import java.time.Duration;
 import java.util.List;
@@ -14,17 +15,22 @@ public record ClusterAccess(List<Endpoint.ClientPort> gateways, String token) {
   // The client retries until the run ends, and the run itself bounds the pending requests.
   private static final ClientOptions CLIENT_OPTIONS =
       ClientOptions.DEFAULT
-          .withRetryRefusals(true)
           .withRequestTimeout(Duration.ofDays(365))
           .withMaxPendingPerShard(1 << 24);
 
-  private static final ClientOptions MONITORED_OPTIONS =
-      CLIENT_OPTIONS.withCancelOnDisconnect(CancelOnDisconnect.DEFAULT);
+  /** Opens a session that sends no requests. */
+  ClientSession openSession(SessionGroup group, SessionListener listener) {
+    return group.openSession(gateways, token, CLIENT_OPTIONS, listener);
+  }
 
   ClientSession openSession(
-      SessionGroup group, boolean cancelsOnDisconnect, SessionListener listener) {
-    return group.openSession(
-        gateways, token, cancelsOnDisconnect ? MONITORED_OPTIONS : CLIENT_OPTIONS, listener);
+      SessionGroup group, FirmOptions firmOptions, int firstFirm, SessionListener listener) {
+    ClientOptions options =
+        CLIENT_OPTIONS
+            .withRetryRefusals(!firmOptions.dropRefusedRequests())
+            .withCancelOnDisconnect(
+                firmOptions.cancelsOnDisconnect(firstFirm) ? CancelOnDisconnect.DEFAULT : null);
+    return group.openSession(gateways, token, options, listener);
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.rivanne.load;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.SessionListener;
+import com.rivanne.load.traffic.RequestTracker;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
@@ -120,8 +121,8 @@ final class LoadConnection implements SessionListener {
   public void onRetry(long correlationId, Reason reason) {
     boolean isUnknown = reason.getStatus() == ResultStatus.UNKNOWN;
     if (context.tracker().markFailedAttempt(correlationId, isUnknown)) {
-      int phaseIndex = context.tracker().getPhaseIndex(correlationId);
-      context.measurements().recordFailedAttempt(phaseIndex, reason);
+      RequestTracker tracker = context.tracker();
+      context.measurements().recordFailedAttempt(tracker.getPhaseIndex(correlationId), tracker.getInstrumentId(correlationId), reason, context.loop().getStepTimeNs() - tracker.getScheduledNs(correlationId));
     }
   }
 

@@ -52,7 +52,7 @@ public record LoadRun(ClusterAccess cluster, Workload workload, LoadOptions opti
 
   /** Logs on once to learn the venue's firms and instruments. */
   private void connectProbe(LogonProbe probe, EventLoop loop) {
-    ClientSession session = cluster.openSession(new SessionGroup(loop), false, probe);
+    ClientSession session = cluster.openSession(new SessionGroup(loop), probe);
     EventLoop.Timer timer = loop.schedule(options.timeout().toNanos(), probe::onTimeout);
     var _ =
         probe.logon.whenCompleteAsync(

@@ -156,13 +156,12 @@ final class LoadWorker implements ReportPositions {
       return;
     }
     FirmSet firms = firmsByConnection.get(connections.size());
-    boolean cancelsOnDisconnect = plan.getFirmOptions().cancelsOnDisconnect(firms.getFirstFirm(0));
     LoadConnection connection =
         new LoadConnection(
             context,
             firms,
             plan.getReferenceData().getShardCount(),
-            listener -> cluster.openSession(group, cancelsOnDisconnect, listener),
+            listener -> cluster.openSession(group, plan.getFirmOptions(), firms.getFirstFirm(0), listener),
             () -> openNextConnection(cluster, group));
     connections.add(connection);
     firms.streamFirms().forEach(firm -> connectionsByFirm[firm] = connection);

@@ -15,12 +15,16 @@ final class Measurements {
   // The rows of a phase in the latency table. One for each shard's acknowledgements follows.
   private static final int SETTLE_ROW = 0;
   private static final int RECONNECTED_ROW = 1;
-  private static final int FIRST_SHARD_ROW = 2;
+  private static final int REFUSAL_ROW = 2;
+  // These acknowledgements join their shard's only when they are collected.
+  private static final int HOT_INSTRUMENT_ROW = 3;
+  private static final int FIRST_SHARD_ROW = 4;
 
   private final TrafficPlan plan;
   private final LongConsumer settlementListener;
   private final PhaseStatistics[] phases;
   private final int rowsPerPhase;
+  private final int hotInstrumentId;
   private final LatencyTable latencies;
   private final LatencyTable intervalLatencies = new LatencyTable(1);
   private long intervalLagEpochs;
@@ -39,6 +43,7 @@ final class Measurements {
   Measurements(TrafficPlan plan, LongConsumer settlementListener) {
     this.settlementListener = settlementListener;
     this.plan = plan;
+    hotInstrumentId = plan.getHotInstrumentId();
     phases = new PhaseStatistics[plan.getPhases().size()];
     Arrays.setAll(phases, _ -> new PhaseStatistics(plan.getReferenceData().getShardCount()));
     rowsPerPhase = FIRST_SHARD_ROW + plan.getReferenceData().getShardCount();
@@ -53,6 +58,11 @@ final class Measurements {
       int firstRow = phaseIndex * rowsPerPhase;
       latencies.moveRow(firstRow + SETTLE_ROW, phase.settleLatency);
       latencies.moveRow(firstRow + RECONNECTED_ROW, phase.reconnectedAckLatency);
+      latencies.moveRow(firstRow + REFUSAL_ROW, phase.refusalLatency);
+      LatencyHistogram hotLatency = new LatencyHistogram();
+      latencies.moveRow(firstRow + HOT_INSTRUMENT_ROW, hotLatency);
+      phase.hotAckLatency.mergeFrom(hotLatency);
+      phase.ackLatencyByShard[plan.getHotShard()].mergeFrom(hotLatency);
       for (int shard = 0; shard < phase.ackLatencyByShard.length; shard++) {
         latencies.moveRow(firstRow + FIRST_SHARD_ROW + shard, phase.ackLatencyByShard[shard]);
       }
@@ -77,8 +87,9 @@ final class Measurements {
     }
   }
 
-  void recordAckLatency(int phaseIndex, int shard, long latencyNs) {
-    ackRows[bufferedAckCount] = phaseIndex * rowsPerPhase + FIRST_SHARD_ROW + shard;
+  void recordAckLatency(int phaseIndex, int shard, int instrumentId, long latencyNs) {
+    int row = instrumentId == hotInstrumentId ? HOT_INSTRUMENT_ROW : FIRST_SHARD_ROW + shard;
+    ackRows[bufferedAckCount] = phaseIndex * rowsPerPhase + row;
     ackBuckets[bufferedAckCount] = LatencyTable.getBucket(latencyNs);
     if (++bufferedAckCount == ACK_BUFFER_SIZE) {
       flushAckLatencies();
@@ -106,12 +117,14 @@ final class Measurements {
   }
 
   /** Counts a request's first refused attempt, or its first unknown one. */
-  void recordFailedAttempt(int phaseIndex, Reason reason) {
+  void recordFailedAttempt(int phaseIndex, int instrumentId, Reason reason, long latencyNs) {
     intervalRetryReasons.add(reason);
     if (reason.getStatus() == ResultStatus.UNKNOWN) {
       phases[phaseIndex].unknownCount++;
     } else {
       phases[phaseIndex].refusedCount++;
+      phases[phaseIndex].hotRefusedCount += instrumentId == hotInstrumentId ? 1 : 0;
+      latencies.addCount(phaseIndex * rowsPerPhase + REFUSAL_ROW, LatencyTable.getBucket(latencyNs));
     }
   }
 

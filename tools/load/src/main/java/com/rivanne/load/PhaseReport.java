@@ -22,5 +22,10 @@ public record PhaseReport(
     double reconnectedAckP99Ms,
     double uninterruptedAckP50Ms,
     double uninterruptedAckP99Ms,
+    double refusalP99Ms,
+    long hotRequestCount,
+    long hotRefusedCount,
+    double hotAckP99Ms,
+    double hotNeighborAckP99Ms,
     double settleP99Ms,
     long maxLagEpochs) {}

@@ -10,12 +10,16 @@ final class PhaseStatistics {
   final LatencyHistogram[] ackLatencyByShard;
   // The subset of those that arrived in a session that has lost a connection.
   final LatencyHistogram reconnectedAckLatency = new LatencyHistogram();
+  // The subset of those for the hot instrument.
+  final LatencyHistogram hotAckLatency = new LatencyHistogram();
+  final LatencyHistogram refusalLatency = new LatencyHistogram();
   final LatencyHistogram settleLatency = new LatencyHistogram();
   // Results that arrived during the phase, whichever phase scheduled their requests.
   long arrivedResultCount;
   long fillCount;
   long rejectedCount;
   long refusedCount;
+  long hotRefusedCount;
   long unknownCount;
   long maxLagEpochs;
 
@@ -34,16 +38,19 @@ final class PhaseStatistics {
       ackLatencyByShard[shard].mergeFrom(other.ackLatencyByShard[shard]);
     }
     reconnectedAckLatency.mergeFrom(other.reconnectedAckLatency);
+    hotAckLatency.mergeFrom(other.hotAckLatency);
+    refusalLatency.mergeFrom(other.refusalLatency);
     settleLatency.mergeFrom(other.settleLatency);
     arrivedResultCount += other.arrivedResultCount;
     fillCount += other.fillCount;
     rejectedCount += other.rejectedCount;
     refusedCount += other.refusedCount;
+    hotRefusedCount += other.hotRefusedCount;
     unknownCount += other.unknownCount;
     maxLagEpochs = Math.max(maxLagEpochs, other.maxLagEpochs);
   }
 
-  PhaseReport createReport(PhasePlan plan) {
+  PhaseReport createReport(PhasePlan plan, int hotShard) {
     LatencyHistogram ackLatency = new LatencyHistogram();
     for (LatencyHistogram shardLatency : ackLatencyByShard) {
       ackLatency.mergeFrom(shardLatency);
@@ -76,6 +83,11 @@ final class PhaseStatistics {
         reconnectedAckLatency.getPercentileMs(99),
         uninterruptedAckLatency.getPercentileMs(50),
         uninterruptedAckLatency.getPercentileMs(99),
+        refusalLatency.getPercentileMs(99),
+        hotAckLatency.getCount(),
+        hotRefusedCount,
+        hotAckLatency.getPercentileMs(99),
+        ackLatencyByShard[hotShard].subtractSubset(hotAckLatency).getPercentileMs(99),
         settleLatency.getPercentileMs(99),
         maxLagEpochs);
   }

@@ -111,6 +111,42 @@ class LoadRunTest {
   }
 
   @Test
+  void shouldDropRefusedRequestsAndReportTheHotInstrumentApart() {
+    burstAction =
+        () -> {
+          venue.busyShards = _ -> simulator.getTimeNs() / 5_000_000 % 2 == 0;
+          simulator.schedule(Duration.ofSeconds(1), () -> venue.busyShards = _ -> false);
+        };
+    String droppingFirms =
+        """
+        rate = 10000
+        resting_orders = 500
+        firm_options.drop_refused_requests = true
+        [flow]
+        hot_instrument_share = 0.5
+        mix = { passive = 50, aggressive = 15, cancel = 15, replace = 20 }
+        cancel_targets = { recent = 1 }
+        [[phases]]
+        name = "burst"
+        duration_s = 4
+        """;
+
+    LoadReport report = runWorkload(WorkloadLoader.parseWorkload("dropping", droppingFirms));
+
+    PhaseReport burst = report.burst();
+    assertThat(report.violations()).isEmpty();
+    assertThat(burst.refusedCount()).isCloseTo(5000, withinPercentage(15));
+    assertThat(burst.requestCount() + burst.refusedCount()).isCloseTo(40_000, withinPercentage(3));
+    assertThat(burst.achievedRate()).isCloseTo(8750, withinPercentage(5));
+    assertThat(burst.hotRequestCount()).isCloseTo(burst.requestCount() / 2, withinPercentage(15));
+    assertThat(burst.hotRefusedCount()).isCloseTo(burst.refusedCount() / 2, withinPercentage(15));
+    assertThat(List.of(burst.ackP99Ms(), burst.refusalP99Ms(), burst.hotAckP99Ms()))
+        .allMatch(latencyMs -> latencyMs > 0 && latencyMs < 20);
+    // The hot instrument has its shard to itself.
+    assertThat(burst.hotNeighborAckP99Ms()).isZero();
+  }
+
+  @Test
   void shouldPostponeOnlyTheOrdersOfAShardThatDoesNotAnswer() {
     burstAction =
         () -> {

@@ -33,6 +33,7 @@ import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
+import com.rivanne.protocol.ResultStatus;
 import com.rivanne.protocol.SelfTradePrevention;
 import java.util.EnumSet;
 import java.util.Set;
@@ -165,6 +166,15 @@ public final class RequestTracker {
 
   public int getShard(long key) {
     return table.getInt(table.getSlot(key), SHARD);
+  }
+
+  public int getInstrumentId(long key) {
+    return table.getInt(table.getSlot(key), INSTRUMENT_ID);
+  }
+
+  /** Returns whether {@code reason} states that an attempt did nothing, and may be repeated. */
+  public static boolean isRefusal(Reason reason) {
+    return !reason.endsRetries() && reason.getStatus() != ResultStatus.UNKNOWN;
   }
 
   /** Notes a refused or an unknown attempt, and returns whether it is the request's first such. */
@@ -396,8 +406,13 @@ public final class RequestTracker {
     boolean isTargetArchived =
         reason == Reason.UNKNOWN_ORDER
             && issueDays.tryAssumeArchived(table.getLong(slot, ORIGINAL_KEY));
-    if (!reason.getStatus().isFinal()
-        || (IMPOSSIBLE_REASONS.contains(reason) && !isTargetArchived)) {
+    // A cancel or replace can name an order that has been dropped meanwhile.
+    boolean followsDrop =
+        firmOptions.dropRefusedRequests()
+            && (isRefusal(reason) || (reason == Reason.UNKNOWN_ORDER && targetSlot == NO_SLOT));
+    if (!followsDrop
+        && (!reason.getStatus().isFinal()
+            || (IMPOSSIBLE_REASONS.contains(reason) && !isTargetArchived))) {
       reportViolation(slot, "got the unexpected result " + reason);
     }
     openOrders.removeOrder(slot, openOrders.testOpen(slot));
@@ -456,7 +471,9 @@ public final class RequestTracker {
   private static int estimateCapacity(TrafficPlan plan, FirmSet firms) {
     PhasePlan filling = plan.getPhases().getFirst();
     PhasePlan burst = plan.getPhases().get(plan.getBurstIndex());
-    double venueCount = filling.getRate() * filling.getPhase().durationS() + 0.6 * burst.getRate();
+    // A gateway starts to refuse only once a queue has grown for a second.
+    double pendingS = plan.getFirmOptions().dropRefusedRequests() ? 2.4 : 0.6;
+    double venueCount = filling.getRate() * filling.getPhase().durationS() + pendingS * burst.getRate();
     // A storm's requests count once as samples and once as pending.
     venueCount += 2.0 * burst.getPhase().flow().retries().stormSize();
     long count = (long) (2 * venueCount * burst.sumRequestShares(firms));

@@ -26,6 +26,7 @@ public final class TrafficPlan {
   private final FirmOptions firmOptions;
   private final List<PhasePlan> phases = new ArrayList<>();
   private final int burstIndex;
+  private final int hotInstrumentId;
 
   public TrafficPlan(
       Workload workload, FirmSet firmSet, ReferenceData referenceData, SplittableRandom random) {
@@ -37,6 +38,7 @@ public final class TrafficPlan {
         new PhasePlan.Ranks(
             shuffleValues(firmSet.streamFirms(), random),
             shuffleValues(IntStream.range(0, referenceData.getInstruments().size()), random));
+    hotInstrumentId = ranks.instruments()[ranks.instruments().length - 1];
     Phase filling =
         new Phase(
             "filling",
@@ -66,6 +68,15 @@ public final class TrafficPlan {
 
   public int getBurstIndex() {
     return burstIndex;
+  }
+
+  /** Returns the least active instrument, which gets each phase's hot instrument share. */
+  public int getHotInstrumentId() {
+    return hotInstrumentId;
+  }
+
+  public int getHotShard() {
+    return referenceData.getInstruments().get(hotInstrumentId).shard();
   }
 
   public boolean hasOpeningAuction() {

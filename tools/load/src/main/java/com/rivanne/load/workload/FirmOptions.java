@@ -4,8 +4,12 @@ import static com.rivanne.load.workload.Settings.checkRange;
 
 import com.rivanne.codec.BitMixer;
 
-/** The shares of firms that use self-trade prevention and cancel-on-disconnect. */
-public record FirmOptions(double selfTradePreventionShare, double cancelOnDisconnectShare) {
+/**
+ * The shares of firms that use self-trade prevention and cancel-on-disconnect.
+ *
+ * @param dropRefusedRequests whether firms give a refused request up, and do not retry it
+ */
+public record FirmOptions(double selfTradePreventionShare, double cancelOnDisconnectShare, boolean dropRefusedRequests) {
   public FirmOptions {
     checkRange("self_trade_prevention_share", selfTradePreventionShare, 0, 1);
     checkRange("cancel_on_disconnect_share", cancelOnDisconnectShare, 0, 1);

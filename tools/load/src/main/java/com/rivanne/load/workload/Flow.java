@@ -140,5 +140,9 @@ public record Flow(
       checkRange("storm_period_s", stormPeriodS, 0.01, 86_400);
       checkRange("storm_size", stormSize, 0, 1_000_000);
     }
+
+    boolean isEnabled() {
+      return inFlightShare > 0 || anyAgeShare > 0 || stormSize > 0;
+    }
   }
 }

@@ -27,6 +27,10 @@ public record Workload(
     checkRange("auction_overlap_ticks", auctionOverlapTicks, 0, 1000);
     checkRange("the number of phases", phases.size(), 1, 100);
     phases = List.copyOf(phases);
+    if (firmOptions.dropRefusedRequests()
+        && phases.stream().anyMatch(phase -> phase.flow().retries().isEnabled())) {
+      throw new IllegalArgumentException("drop_refused_requests = true allows no flow.retries");
+    }
   }
 
   public Workload withRate(double newRate) {
