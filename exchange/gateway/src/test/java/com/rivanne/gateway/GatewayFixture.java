@@ -52,6 +52,15 @@ final class GatewayFixture {
   }
 
   GatewayFixture(long seed, int loopCount, GatewayLimits limits) {
+    this(seed, loopCount, limits, List.of());
+  }
+
+  GatewayFixture(
+      long seed, int loopCount, GatewayLimits limits, List<InstrumentConfig> extraInstruments) {
+    List<InstrumentConfig> instruments =
+        new ArrayList<>(
+            List.of(new InstrumentConfig(0, "A", 100, 0), new InstrumentConfig(1, "B", 100, 1)));
+    instruments.addAll(extraInstruments);
     simulator = new Simulator(seed);
     simulator.getNetwork().setSocketBufferBytes(4 << 10);
     List<NodeConfig> nodes = new ArrayList<>();
@@ -73,7 +82,7 @@ final class GatewayFixture {
             new UUID(0, seed),
             nodes,
             List.of(List.of(0, 1), List.of(1, 0)),
-            List.of(new InstrumentConfig(0, "A", 100, 0), new InstrumentConfig(1, "B", 100, 1)),
+            instruments,
             FIRM_COUNT,
             500);
     credentials.add(Credential.forToken("bureau", "bureau", ALL_FIRMS));

@@ -3,12 +3,14 @@ package com.rivanne.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.gateway.limits.CredentialLimits;
 import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OverloadTest {
   private static final int CAPACITY = 20;
   private static final int STEPS_PER_SECOND = 100;
+  // Another instrument of shard 0.
+  private static final int NEIGHBOR_ID = 2;
   private static final int SESSION_COUNT = 20;
   private static final int MAX_SESSION_REQUESTS = 512;
   private static final GatewayLimits LIMITS =
@@ -36,12 +40,13 @@ class OverloadTest {
           4,
           new CredentialLimits(128, 8, 2, 100_000, 50, 500_000));
 
-  private final GatewayFixture fixture = new GatewayFixture(1, 1, LIMITS);
+  private final GatewayFixture fixture = new GatewayFixture(1, 1, LIMITS, List.of(new InstrumentConfig(NEIGHBOR_ID, "C", 100, 0)));
   private final FakeMatchingNode leader = fixture.matchingNodes.get(0);
   private final List<TestClient> clients =
       IntStream.range(0, SESSION_COUNT).mapToObj(_ -> fixture.logOn("bureau")).toList();
   private int sentCount;
   private int answerCredit;
+  private int roundTripSteps;
 
   OverloadTest() {
     fixture.simulator.getNetwork().setSocketBufferBytes(1 << 20);
@@ -56,7 +61,7 @@ class OverloadTest {
 
     assertThat(countResults(Reason.NONE) - earlyCount)
         .isGreaterThan(4L * STEPS_PER_SECOND * CAPACITY * 95 / 100);
-    assertThat(countUnanswered()).isLessThan(CAPACITY * STEPS_PER_SECOND / 4);
+    assertThat(countUnanswered()).isLessThan(CAPACITY * STEPS_PER_SECOND / 20);
 
     runSteps(STEPS_PER_SECOND / 2, CAPACITY / 4, CAPACITY);
     long refusedCount = countResults(Reason.GATEWAY_QUEUE_FULL);
@@ -86,6 +91,51 @@ class OverloadTest {
     assertThat(countResults(Reason.GATEWAY_QUEUE_FULL)).isPositive();
     assertThat(quiet.getReasons()).hasSize(40).containsOnly(Reason.NONE);
     assertThat(canceller.getReasons()).hasSize(80).containsOnly(Reason.NONE);
+  }
+
+  @Test
+  void shouldServeTheOtherInstrumentsOfTheShardWithin50Ms() {
+    TestClient neighbor = fixture.logOn("bureau");
+    int ordersPerStep = CAPACITY / 4;
+    int orderCount = 0;
+    for (int step = 0; step < 8 * STEPS_PER_SECOND; step++) {
+      neighbor.sendOrders(1, NEIGHBOR_ID, orderCount + 1, orderCount + ordersPerStep);
+      orderCount += ordersPerStep;
+      runSteps(1, 3 * CAPACITY / 2, CAPACITY);
+      if (step > 3 * STEPS_PER_SECOND) {
+        assertThat(orderCount - neighbor.results.size()).isLessThanOrEqualTo(5 * ordersPerStep);
+      }
+    }
+
+    assertThat(neighbor.getReasons()).containsOnly(Reason.NONE);
+    assertThat(countResults(Reason.NONE) + neighbor.results.size())
+        .isGreaterThan(8L * STEPS_PER_SECOND * CAPACITY * 95 / 100);
+  }
+
+  @Test
+  void shouldShortenAQueueThatTheFixedLimitsKeepFromGrowing() {
+    // The sessions' limits hold what the shard answers in about 500 ms.
+    int capacity = SESSION_COUNT * MAX_SESSION_REQUESTS / 50;
+
+    runSteps(3 * STEPS_PER_SECOND, 3 * capacity, capacity);
+
+    assertThat(countUnanswered()).isLessThan(5 * capacity);
+  }
+
+  @Test
+  void shouldRaiseItsLimitForAShardWithALongRoundTrip() {
+    roundTripSteps = 8;
+    runSteps(3 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+    long earlyCount = countResults(Reason.NONE);
+    runSteps(10 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+
+    assertThat(countResults(Reason.NONE) - earlyCount)
+        .isGreaterThan(10L * STEPS_PER_SECOND * CAPACITY * 80 / 100);
+
+    runSteps(3 * STEPS_PER_SECOND, CAPACITY / 2, CAPACITY);
+    long refusedCount = countResults(Reason.GATEWAY_QUEUE_FULL);
+    runSteps(3 * STEPS_PER_SECOND, CAPACITY * 9 / 10, CAPACITY);
+    assertThat(countResults(Reason.GATEWAY_QUEUE_FULL)).isEqualTo(refusedCount);
   }
 
   @ParameterizedTest
@@ -187,7 +237,10 @@ class OverloadTest {
       answerCredit = Math.min(answerCredit, 0) + answeredPerStep;
       while (answerCredit > 0 && !leader.withheldResults.isEmpty()) {
         answerCredit -= leader.withheldRequestCounts.removeFirst();
-        leader.host.getEventLoop(0).execute(leader.withheldResults.removeFirst());
+        Runnable sendResults = leader.withheldResults.removeFirst();
+        fixture.simulator.schedule(
+            Duration.ofMillis(10L * roundTripSteps),
+            () -> leader.host.getEventLoop(0).execute(sendResults));
       }
       fixture.runForMs(10);
     }

@@ -17,36 +17,70 @@ final class OverloadLimit {
 
   // Queue lengths, as the number of ticks in which the shard answers that many requests.
   private static final int OVERLOADED_QUEUE_TICKS = 7;
-  private static final int LIMITED_QUEUE_TICKS = 2;
+  private static final int WATCHED_QUEUE_TICKS = 2;
+  private static final double MIN_LIMITED_QUEUE_TICKS = 0.2;
+  private static final double MAX_LIMITED_QUEUE_TICKS = 2;
+
+  // A limit below the round trip starves the shard. So it doubles after a tick in which the shard
+  // answered less than this share of its capacity despite refusals, and otherwise decays.
+  private static final double MIN_ANSWERED_SHARE = 0.7;
+  private static final double LIMIT_DECAY_FACTOR = 0.8;
 
   private static final int NO_LIMIT = Integer.MAX_VALUE;
 
   private final int minLimit;
+  private final InstrumentShares instruments = new InstrumentShares();
 
   // For each tick of the window, oldest first.
   private final int[] answerCounts = new int[WINDOW_TICKS];
   private final int[] growthCounts = new int[WINDOW_TICKS];
 
   private int answerCount;
+  private int overflowCount;
   private int previousQueueLength;
   private int limit = NO_LIMIT;
-  private int ticksBelowLimit;
+  private double limitTicks;
+  // Answers in a tick: the mean of the best second since the limit started.
+  private int capacity;
+  private int ticksSinceRefusal;
+  private boolean watchingInstruments;
 
   OverloadLimit(int minLimit) {
     this.minLimit = minLimit;
   }
 
-  /** Returns the queue length from which the largest holders' orders are refused. */
+  /** Returns the queue length from which orders for the busiest instruments are refused. */
   int getLimit() {
     return limit;
+  }
+
+  /** Returns whether {@link #countRequest} must see every request that is offered. */
+  boolean isWatchingInstruments() {
+    return watchingInstruments;
+  }
+
+  void countRequest(int instrumentId) {
+    if (watchingInstruments) {
+      instruments.countRequest(instrumentId);
+    }
+  }
+
+  /** Returns whether the instrument is offered more than its share of the shard's capacity. */
+  boolean exceedsShare(int instrumentId) {
+    return instruments.exceedsShare(instrumentId);
   }
 
   void recordAnswers(int count) {
     answerCount += count;
   }
 
+  /** Counts a request that a fixed limit has refused, which would have lengthened the queue. */
+  void recordOverflow() {
+    overflowCount++;
+  }
+
   void recordRefusal() {
-    ticksBelowLimit = 0;
+    ticksSinceRefusal = 0;
   }
 
   /** Lifts the limit, because a new leader's queue says nothing about its capacity. */
@@ -57,17 +91,34 @@ final class OverloadLimit {
   /** Ends a tick. Unless {@code mayStartLimit}, a limit can only continue or end. */
   void onTick(int queueLength, boolean mayStartLimit) {
     appendCount(answerCounts, answerCount);
-    appendCount(growthCounts, queueLength - previousQueueLength);
-    answerCount = 0;
+    appendCount(growthCounts, queueLength - previousQueueLength + overflowCount);
     previousQueueLength = queueLength;
-    ticksBelowLimit = queueLength < limit ? Math.min(ticksBelowLimit + 1, WINDOW_TICKS) : 0;
+    updateLimit(queueLength, mayStartLimit);
+    answerCount = 0;
+    overflowCount = 0;
+    watchingInstruments =
+        limit != NO_LIMIT || (mayStartLimit && queueLength > getQueueLength(WATCHED_QUEUE_TICKS));
+    instruments.onTick(capacity);
+  }
+
+  private void updateLimit(int queueLength, boolean mayStartLimit) {
+    boolean starved = ticksSinceRefusal == 0 && answerCount < MIN_ANSWERED_SHARE * capacity;
+    ticksSinceRefusal = Math.min(ticksSinceRefusal + 1, WINDOW_TICKS + 1);
     if (limit == NO_LIMIT && mayStartLimit && isOverloaded(queueLength)) {
-      ticksBelowLimit = 0;
-    } else if (limit == NO_LIMIT || ticksBelowLimit == WINDOW_TICKS) {
+      ticksSinceRefusal = 1;
+      limitTicks = MIN_LIMITED_QUEUE_TICKS;
+      capacity = 0;
+    } else if (limit == NO_LIMIT || ticksSinceRefusal > WINDOW_TICKS) {
       limit = NO_LIMIT;
       return;
     }
-    limit = Math.max(minLimit, getQueueLength(LIMITED_QUEUE_TICKS));
+    capacity = Math.max(capacity, (int) (sumCounts(answerCounts, 0, WINDOW_TICKS) / WINDOW_TICKS));
+    limitTicks =
+        Math.clamp(
+            limitTicks * (starved ? 2 : LIMIT_DECAY_FACTOR),
+            MIN_LIMITED_QUEUE_TICKS,
+            MAX_LIMITED_QUEUE_TICKS);
+    limit = Math.max(minLimit, (int) (limitTicks * capacity));
   }
 
   private boolean isOverloaded(int queueLength) {
@@ -75,8 +126,10 @@ final class OverloadLimit {
     for (int count : answerCounts) {
       silentTicks += count == 0 ? 1 : 0;
     }
+    // A fast shard's queue reaches the fixed limits first.
+    int minQueueTicks = overflowCount > 0 ? WATCHED_QUEUE_TICKS : OVERLOADED_QUEUE_TICKS;
     return silentTicks <= MAX_SILENT_TICKS
-        && queueLength > getQueueLength(OVERLOADED_QUEUE_TICKS)
+        && queueLength > getQueueLength(minQueueTicks)
         && hasGrown(0, 1)
         && hasGrown(0, EDGE_TICKS)
         && hasGrown(EDGE_TICKS, WINDOW_TICKS - EDGE_TICKS)

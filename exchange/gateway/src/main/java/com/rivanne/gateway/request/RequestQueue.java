@@ -104,7 +104,7 @@ public final class RequestQueue {
     if (leader.isUnavailable()) {
       return Reason.NO_LEADER;
     }
-
+    overload.countRequest(request.getRequest().getInstrumentId());
     if (session.followsRefusal(shard, request)
         || !tryFreeQueueSpace(session, request.getRequest())
         || exceedsOverloadLimit(session, request)) {
@@ -124,7 +124,7 @@ public final class RequestQueue {
       sendTask.requestRunBeforeWrite(leader.getConnection());
     }
     int batchSpace = RequestBatch.MAX_REQUEST_COUNT - batch.getRequestCount();
-    int queueSpace = Math.min(uncontendedRequestCount, overload.getLimit()) - requestCount;
+    int queueSpace = overload.isWatchingInstruments() ? 0 : uncontendedRequestCount - requestCount;
     openBatch = batch;
     uncheckedCount = backlogs.isEmpty() ? Math.min(batchSpace, queueSpace) : 0;
   }
@@ -226,6 +226,7 @@ public final class RequestQueue {
    */
   private boolean tryFreeQueueSpace(Session session, OrderRequest request) {
     if (session.getRequestCount(shard) >= limits.maxSessionRequests()) {
+      overload.recordOverflow();
       return false;
     }
     CredentialUsage usage = session.getUsage();
@@ -233,6 +234,7 @@ public final class RequestQueue {
       if (backlogs.isEmpty()
           || usage.getRequestCount(shard) >= usage.getRequestWindow()
           || backlogs.containsKey(usage)) {
+        overload.recordOverflow();
         return false;
       }
       RequestBacklog longest =
@@ -255,17 +257,33 @@ public final class RequestQueue {
             || FairShare.canAcquire(requestCount, pool.getRequestCount(), loopCapacity));
   }
 
-  /** Cancels pass, and so does a credential that holds less than an equal part of the limit. */
+  /**
+   * Cancels pass, and so do an instrument within its share and a credential that holds less than an
+   * equal part of the limit.
+   */
   private boolean exceedsOverloadLimit(Session session, RequestRecord request) {
     int limit = overload.getLimit();
     if (requestCount < limit
         || !request.getRequest().hasTerms()
+        || !overload.exceedsShare(request.getRequest().getInstrumentId())
         || session.getUsage().getRequestCount(shard) * (long) sessions.getHolderCount(shard)
-            < limit) {
+            < limit
+        || countRequestsAhead(session.getUsage()) < limit) {
       return false;
     }
     overload.recordRefusal();
     return true;
+  }
+
+  /** Leaves out the backlogs of other credentials, which the next request would pass. */
+  private int countRequestsAhead(CredentialUsage usage) {
+    int count = requestCount;
+    if (!backlogs.isEmpty()) {
+      for (var backlog : backlogs.entrySet()) {
+        count -= backlog.getKey().equals(usage) ? 0 : backlog.getValue().getRequestCount();
+      }
+    }
+    return count;
   }
 
   private boolean isFromLatestLeader(MatchingLink source, BatchReply reply) {
