@@ -9,6 +9,7 @@ import com.rivanne.transport.Host;
 import com.rivanne.transport.RateLimiter;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +60,7 @@ public final class LoadBalancer {
     this.replicas = replicas;
     this.meter = meter;
     this.cluster = cluster;
-    exchange = new LoadExchange(host);
+    exchange = new LoadExchange(host, this::onReport);
     unreadyTimeNs = loop.getTimeNs();
     changeTimeNs = unreadyTimeNs;
     planLimiter = new RateLimiter(PLANS_PER_SECOND, PLAN_BURST_NS, unreadyTimeNs);
@@ -102,7 +103,7 @@ public final class LoadBalancer {
       roundStartLeaderCount = leaderCount;
       slowStart.raiseLimits(exchange.getPeerLoads());
     }
-    // After a surge, one node's plan and the others' copies of it must not wait for a round.
+    // After a surge, the plan must not wait for a round.
     if (roundDue || meter.isAverageNew()) {
       balanceLoad(samples);
     }
@@ -119,13 +120,7 @@ public final class LoadBalancer {
           .ifPresent(peer -> moveReplicas(samples, peer.shards()));
       return;
     }
-    List<ShardLoad> assignment =
-        peers.entrySet().stream()
-            .filter(
-                peer -> peer.getKey() < node.id() && peer.getValue().hasSameShardsAndLoops(local))
-            .findFirst()
-            .map(peer -> peer.getValue().shards())
-            .orElseGet(() -> planAssignment(local));
+    List<ShardLoad> assignment = findPeerAssignment(local).orElseGet(() -> planAssignment(local));
     moveReplicas(samples, assignment);
     exchange.sendReport(
         applyAssignment(local, assignment), cluster.getConfig().getPeers(node.id()));
@@ -133,6 +128,22 @@ public final class LoadBalancer {
       LeaderPlanner.findTransfer(local, peers, slowStart::allowsTransfer)
           .ifPresent(this::requestTransfer);
     }
+  }
+
+  /** Copies a new plan at once, because until then both nodes forward messages between threads. */
+  private void onReport(int peerId) {
+    if (peerId < node.id()) {
+      List<ReplicaLoad> samples = replicas.getLoads();
+      findPeerAssignment(new NodeLoad(node.eventLoopCount(), meter.getLoads(samples)))
+          .ifPresent(assignment -> moveReplicas(samples, assignment));
+    }
+  }
+
+  private Optional<List<ShardLoad>> findPeerAssignment(NodeLoad local) {
+    return exchange.getPeerLoads().entrySet().stream()
+        .filter(peer -> peer.getKey() < node.id() && peer.getValue().hasSameShardsAndLoops(local))
+        .findFirst()
+        .map(peer -> peer.getValue().shards());
   }
 
   private List<ShardLoad> planAssignment(NodeLoad local) {

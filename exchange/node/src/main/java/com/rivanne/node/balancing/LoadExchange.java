@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /** Sends this node's load to its peers and keeps their latest reports. Owned by loop 0. */
 final class LoadExchange {
@@ -22,10 +23,13 @@ final class LoadExchange {
   private record Report(NodeLoad load, long receiptTimeNs) {}
 
   private final EventLoop loop;
+  private final IntConsumer reportListener;
   private final Map<Endpoint.Service, ReconnectingLink> links = new LinkedHashMap<>();
   private final Map<Integer, Report> reportByNodeId = new TreeMap<>();
 
-  LoadExchange(Host host) {
+  /** {@code reportListener} gets the node ID of each report's sender. */
+  LoadExchange(Host host, IntConsumer reportListener) {
+    this.reportListener = reportListener;
     loop = host.getEventLoops().getFirst();
     host.listen(0, ServiceId.LOAD_REPORT, _ -> this::onReport);
   }
@@ -57,5 +61,6 @@ final class LoadExchange {
   private void onReport(Connection connection, ByteReader frame) {
     reportByNodeId.put(
         connection.getPeerNodeId(), new Report(NodeLoad.readFrom(frame), loop.getTimeNs()));
+    reportListener.accept(connection.getPeerNodeId());
   }
 }

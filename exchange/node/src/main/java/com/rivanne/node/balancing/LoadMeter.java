@@ -88,7 +88,7 @@ final class LoadMeter {
 
   /** Returns whether the average has only just started, as after a surge. */
   boolean isAverageNew() {
-    return windowCount >= MIN_WINDOW_COUNT && windowCount <= 3 * MIN_WINDOW_COUNT;
+    return windowCount >= MIN_WINDOW_COUNT && windowCount <= 2 * MIN_WINDOW_COUNT;
   }
 
   private void addWindow(Window window) {
