@@ -40,7 +40,8 @@ class OverloadTest {
           4,
           new CredentialLimits(128, 8, 2, 100_000, 50, 500_000));
 
-  private final GatewayFixture fixture = new GatewayFixture(1, 1, LIMITS, List.of(new InstrumentConfig(NEIGHBOR_ID, "C", 100, 0)));
+  private final GatewayFixture fixture =
+      new GatewayFixture(1, 1, LIMITS, List.of(new InstrumentConfig(NEIGHBOR_ID, "C", 100, 0)));
   private final FakeMatchingNode leader = fixture.matchingNodes.get(0);
   private final List<TestClient> clients =
       IntStream.range(0, SESSION_COUNT).mapToObj(_ -> fixture.logOn("bureau")).toList();

@@ -122,7 +122,13 @@ final class LoadConnection implements SessionListener {
     boolean isUnknown = reason.getStatus() == ResultStatus.UNKNOWN;
     if (context.tracker().markFailedAttempt(correlationId, isUnknown)) {
       RequestTracker tracker = context.tracker();
-      context.measurements().recordFailedAttempt(tracker.getPhaseIndex(correlationId), tracker.getInstrumentId(correlationId), reason, context.loop().getStepTimeNs() - tracker.getScheduledNs(correlationId));
+      context
+          .measurements()
+          .recordFailedAttempt(
+              tracker.getPhaseIndex(correlationId),
+              tracker.getInstrumentId(correlationId),
+              reason,
+              context.loop().getStepTimeNs() - tracker.getScheduledNs(correlationId));
     }
   }
 

@@ -161,7 +161,8 @@ final class LoadWorker implements ReportPositions {
             context,
             firms,
             plan.getReferenceData().getShardCount(),
-            listener -> cluster.openSession(group, plan.getFirmOptions(), firms.getFirstFirm(0), listener),
+            listener ->
+                cluster.openSession(group, plan.getFirmOptions(), firms.getFirstFirm(0), listener),
             () -> openNextConnection(cluster, group));
     connections.add(connection);
     firms.streamFirms().forEach(firm -> connectionsByFirm[firm] = connection);

@@ -124,7 +124,8 @@ final class Measurements {
     } else {
       phases[phaseIndex].refusedCount++;
       phases[phaseIndex].hotRefusedCount += instrumentId == hotInstrumentId ? 1 : 0;
-      latencies.addCount(phaseIndex * rowsPerPhase + REFUSAL_ROW, LatencyTable.getBucket(latencyNs));
+      latencies.addCount(
+          phaseIndex * rowsPerPhase + REFUSAL_ROW, LatencyTable.getBucket(latencyNs));
     }
   }
 

@@ -46,7 +46,12 @@ final class ReportAssembler {
     }
     List<PhaseReport> phases =
         IntStream.range(0, plan.getPhases().size())
-            .mapToObj(index -> total.phases().get(index).createReport(plan.getPhases().get(index), plan.getHotShard()))
+            .mapToObj(
+                index ->
+                    total
+                        .phases()
+                        .get(index)
+                        .createReport(plan.getPhases().get(index), plan.getHotShard()))
             .toList();
     AuctionReport auction =
         plan.hasOpeningAuction() ? checkAuction(phases.getFirst(), total.auctions()) : null;

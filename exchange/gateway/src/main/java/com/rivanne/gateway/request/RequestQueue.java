@@ -266,8 +266,7 @@ public final class RequestQueue {
     if (requestCount < limit
         || !request.getRequest().hasTerms()
         || !overload.exceedsShare(request.getRequest().getInstrumentId())
-        || session.getUsage().getRequestCount(shard) * (long) sessions.getHolderCount(shard)
-            < limit
+        || session.getUsage().getRequestCount(shard) * (long) sessions.getHolderCount(shard) < limit
         || countRequestsAhead(session.getUsage()) < limit) {
       return false;
     }

@@ -33,6 +33,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
   // Bounds the time for which a backlog keeps the loop from its other work.
   private static final int MAX_ENTRIES_PER_TURN = 4;
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long SPACE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
@@ -73,6 +74,8 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private long applyStartTimeNs;
   private int appliedRequestCount;
 
+  private Space space = Space.AVAILABLE;
+  private long spaceExpiryNs;
   private boolean configurationPending;
   private boolean retryScheduled;
   private boolean stopped;
@@ -99,6 +102,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
     this.openEntry = admission.getBuilder();
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
+    this.spaceExpiryNs = loop.getStepTimeNs();
     this.flowControl = new FlowControl(loop.getTimeNs());
   }
 
@@ -141,7 +145,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
 
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
     receivedRequestCount += batch.getRequestCount();
-    admission.addBatch(queue, batch, records, loop.getTimeNs());
+    admission.addBatch(queue, batch, records, loop.getStepTimeNs());
     scheduleDueEntry();
   }
 
@@ -235,23 +239,30 @@ final class RequestPipeline implements BatchAdmission.Listener {
   /** Returns whether a proposal is overdue while every quorum lacks disk space. */
   private boolean isBlockedByFullDisk() {
     return !proposals.isEmpty()
-        && loop.getTimeNs() - progressTimeNs > COMMIT_TIMEOUT_NS
+        && loop.getStepTimeNs() - progressTimeNs > COMMIT_TIMEOUT_NS
         && replica.isDiskSpaceLow();
   }
 
-  private boolean isSpaceLow() {
-    return ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow() || replica.isMemoryLow();
+  /** The conditions change only with polls that are far rarer than this one. */
+  private Space getSpace() {
+    long nowNs = loop.getStepTimeNs();
+    if (nowNs - spaceExpiryNs >= 0) {
+      spaceExpiryNs = nowNs + SPACE_POLL_INTERVAL_NS;
+      space = pollSpace();
+    }
+    return space;
   }
 
-  private Space getSpace() {
-    if (isSpaceLow()) {
+  private Space pollSpace() {
+    if (ledgerSpaceLow.getAsBoolean() || replica.isDiskSpaceLow() || replica.isMemoryLow()) {
       return Space.LOW;
     }
     return replica.isStateNearHeapLimit() ? Space.RESERVED : Space.AVAILABLE;
   }
 
   private ByteWriter takeOpenEntry() {
-    ByteWriter payload = openEntry.takeEntry(openFillEpoch, isSpaceLow(), stampClock.getAsLong());
+    ByteWriter payload =
+        openEntry.takeEntry(openFillEpoch, getSpace() == Space.LOW, stampClock.getAsLong());
     openFillEpoch = 0;
     openEntryBytes = 0;
     return payload;

@@ -473,7 +473,8 @@ public final class RequestTracker {
     PhasePlan burst = plan.getPhases().get(plan.getBurstIndex());
     // A gateway starts to refuse only once a queue has grown for a second.
     double pendingS = plan.getFirmOptions().dropRefusedRequests() ? 2.4 : 0.6;
-    double venueCount = filling.getRate() * filling.getPhase().durationS() + pendingS * burst.getRate();
+    double venueCount =
+        filling.getRate() * filling.getPhase().durationS() + pendingS * burst.getRate();
     // A storm's requests count once as samples and once as pending.
     venueCount += 2.0 * burst.getPhase().flow().retries().stormSize();
     long count = (long) (2 * venueCount * burst.sumRequestShares(firms));

@@ -9,7 +9,8 @@ import com.rivanne.codec.BitMixer;
  *
  * @param dropRefusedRequests whether firms give a refused request up, and do not retry it
  */
-public record FirmOptions(double selfTradePreventionShare, double cancelOnDisconnectShare, boolean dropRefusedRequests) {
+public record FirmOptions(
+    double selfTradePreventionShare, double cancelOnDisconnectShare, boolean dropRefusedRequests) {
   public FirmOptions {
     checkRange("self_trade_prevention_share", selfTradePreventionShare, 0, 1);
     checkRange("cancel_on_disconnect_share", cancelOnDisconnectShare, 0, 1);
