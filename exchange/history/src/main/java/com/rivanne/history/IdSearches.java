@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class IdSearches {
   // Other retries wait on the loop, where a block cached meanwhile can answer them.
   // Results return once in a loop iteration, so this also bounds the searches of an iteration.
-  private static final int MAX_WORKER_TASKS = 32;
+  private static final int MAX_SEARCH_TASKS = 8;
+  // Loading blocks for a storm precedes the searches, which it makes unnecessary.
+  private static final int MAX_LOADING_TASKS = 32;
   // Handing a task to a worker and back costs the loop more than preparing a search.
   private static final int MAX_SEARCHES_PER_TASK = 8;
   private static final int BUCKET_COUNT = 2048;
@@ -36,6 +38,9 @@ final class IdSearches {
   private final int[] searchCounts = new int[BUCKET_COUNT];
   // Not yet offered to a worker. May hold released searches.
   private final Deque<Search> queuedSearches = new ArrayDeque<>();
+  // As queuedSearches, but each holds a stream, so they start first.
+  private final Deque<Search> awaitedSearches = new ArrayDeque<>();
+  private final RetriedBlocks retriedBlocks = new RetriedBlocks(this::isBlockLoaded);
   private final FirstUse cachedUse = new FirstUse();
   private RetryCache cache;
   private long cacheOwnerId = RetryCache.createOwnerId();
@@ -52,6 +57,7 @@ final class IdSearches {
     private final RequestSearch request;
     private final @Nullable Search next;
     private boolean started;
+    private boolean awaited;
     private boolean complete;
     // The scope of the search that must follow if this one finds no use.
     private @Nullable DayScope fallbackScope;
@@ -126,6 +132,8 @@ final class IdSearches {
     hashCount = 0;
     Arrays.fill(searchCounts, 0);
     queuedSearches.clear();
+    awaitedSearches.clear();
+    retriedBlocks.clear();
   }
 
   /** Returns the selected use if a cache has it, in a holder that the next call overwrites. */
@@ -177,13 +185,18 @@ final class IdSearches {
   }
 
   /**
-   * Starts the search for {@code id} at once, unless it has started.
+   * Starts the search for {@code id} before all queued ones, unless it has started.
    *
-   * @param onLoop whether to decode the blocks that are in memory without a worker
+   * @param onLoop whether to start at once, and to decode the blocks in memory without a worker
    */
   Search startSearch(long hash, OrderRequest request, ClientOrderId id, boolean onLoop) {
     Search search = getSearch(hash, request, id);
-    if (!search.started) {
+    if (!search.started && !onLoop && workerTaskCount >= MAX_SEARCH_TASKS) {
+      if (!search.awaited) {
+        search.awaited = true;
+        awaitedSearches.addLast(search);
+      }
+    } else if (!search.started) {
       RequestLookup lookup = createLookup(search);
       if (onLoop && lookup.searchMemory()) {
         completeSearch(search, /* onLoop= */ true);
@@ -222,11 +235,13 @@ final class IdSearches {
 
   /** Hands the queued searches to workers in groups, as far as those have room. */
   void startQueuedSearches() {
-    while (!queuedSearches.isEmpty() && workerTaskCount < MAX_WORKER_TASKS) {
+    loadRetriedBlocks();
+    while (countWaitingSearches() > 0 && workerTaskCount < MAX_SEARCH_TASKS) {
       List<Search> group = new ArrayList<>();
       List<RequestLookup> lookups = new ArrayList<>();
-      while (!queuedSearches.isEmpty() && group.size() < MAX_SEARCHES_PER_TASK) {
-        Search search = queuedSearches.removeFirst();
+      while (countWaitingSearches() > 0 && group.size() < MAX_SEARCHES_PER_TASK) {
+        Search search = (awaitedSearches.isEmpty() ? queuedSearches : awaitedSearches).removeFirst();
+        search.awaited = false;
         if (!search.started && !isCached(search)) {
           group.add(search);
           lookups.add(createLookup(search));
@@ -240,8 +255,29 @@ final class IdSearches {
     }
   }
 
+  private int countWaitingSearches() {
+    return awaitedSearches.size() + queuedSearches.size();
+  }
+
+  private void loadRetriedBlocks() {
+    while (workerTaskCount < MAX_LOADING_TASKS) {
+      long block = retriedBlocks.takeBlock();
+      if (block == RetriedBlocks.NONE) {
+        return;
+      }
+      cacheBlock(block, /* onLoop= */ false);
+    }
+  }
+
+  private boolean isBlockLoaded(long block) {
+    return cache.isLoaded(cacheOwnerId, block);
+  }
+
   private boolean isCached(Search search) {
+    OrderRequest cached = cachedUse.getRequest();
     return cache.findUse(cacheOwnerId, search.hash, cachedUse)
+        && search.request.matchesKey(
+            cached.getFirm(), cached.getInstrumentId(), cached.getClientOrderId())
         && search.request.getScope().isDecidedBy(cachedUse);
   }
 
@@ -269,14 +305,16 @@ final class IdSearches {
     if (use == null || !search.request.getScope().isDecidedBy(use)) {
       return;
     }
-    if (blockNumber < log.getOpenBlockNumber()
-        && blockNumber >= log.getFirstBlockNumber()
-        && cache.countMiss(cacheOwnerId, blockNumber, log.getOpenBlockNumber())) {
-      cacheBlock(blockNumber, onLoop);
+    if (blockNumber < log.getOpenBlockNumber() && blockNumber >= log.getFirstBlockNumber()) {
+      retriedBlocks.addSearch(blockNumber, countWaitingSearches());
+      if (cache.countMiss(cacheOwnerId, blockNumber, log.getOpenBlockNumber())) {
+        cacheBlock(blockNumber, onLoop);
+      }
     }
   }
 
   private void cacheBlock(long blockNumber, boolean onLoop) {
+    cache.startLoading(cacheOwnerId, blockNumber);
     BlockRange block = log.captureRange(blockNumber, 1);
     DecodedBlock decoded = new DecodedBlock(keys.getHasher().getMemoryHasher());
     int day = dayEnds.getDayOfBlock(blockNumber);

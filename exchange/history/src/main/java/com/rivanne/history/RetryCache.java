@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -28,7 +30,6 @@ public final class RetryCache {
   // Retries of any age miss every block twice in the end, but only a storm does so before the log
   // has grown by more blocks. Other retries would not repay the decoding of a whole block.
   private static final int MAX_BLOCKS_BETWEEN_MISSES = 1;
-  private static final long LOADED = Long.MAX_VALUE;
   private static final long ENDED_ID_BYTES_PER_CACHED_REQUEST = 24;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
   private static final AtomicLong LAST_OWNER_ID = new AtomicLong();
@@ -78,13 +79,20 @@ public final class RetryCache {
     if (young.lastMisses.size() >= MAX_TRACKED_BLOCK_COUNT) {
       young.lastMisses.clear();
     }
-    BlockId block = new BlockId(ownerId, blockNumber);
-    Long lastMiss = young.lastMisses.put(block, openBlockNumber);
-    if (lastMiss == null || openBlockNumber - lastMiss > MAX_BLOCKS_BETWEEN_MISSES) {
-      return false;
-    }
-    young.lastMisses.put(block, LOADED);
-    return generationCapacity > 0 && lastMiss != LOADED;
+    Long lastMiss = young.lastMisses.put(new BlockId(ownerId, blockNumber), openBlockNumber);
+    return lastMiss != null
+        && openBlockNumber - lastMiss <= MAX_BLOCKS_BETWEEN_MISSES
+        && !isLoaded(ownerId, blockNumber);
+  }
+
+  /** Returns false if loading the block would add to the cache. */
+  boolean isLoaded(long ownerId, long blockNumber) {
+    return generationCapacity == 0 || young.loadedBlocks.contains(new BlockId(ownerId, blockNumber));
+  }
+
+  /** Notes that {@link #addBlock} will follow for the block. */
+  void startLoading(long ownerId, long blockNumber) {
+    young.loadedBlocks.add(new BlockId(ownerId, blockNumber));
   }
 
   void addBlock(long ownerId, DecodedBlock block) {
@@ -122,8 +130,9 @@ public final class RetryCache {
     private static final int PARTITION_COUNT = 61;
 
     final List<CachedBlock> blocks = new ArrayList<>();
-    // The open block at each block's last miss, or LOADED.
+    // The open block at each block's last miss.
     final Map<BlockId, Long> lastMisses = new HashMap<>();
+    final Set<BlockId> loadedBlocks = new HashSet<>();
     int requestCount;
     private final Long2LongHashMap[] partitions = new Long2LongHashMap[PARTITION_COUNT];
 
