@@ -17,6 +17,7 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.storage.CorruptDataException;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,35 @@ class ShardHistoryTest {
     }
 
     assertThat(replica.suspensionCount).isLessThanOrEqualTo(6 * 3);
+  }
+
+  @Test
+  void shouldLoadTheBlocksOfALargeStormInsteadOfSearchingThem() {
+    int blockCount = 1000;
+    int orderCount = 16 * blockCount;
+    TestReplica leader =
+        new TestReplica(
+            new HistoryConfig(HistoryConfig.SMALL.layout(), 2, 3, 6, 2, 8, orderCount, 100_000), 1);
+    acceptOrders(leader, 1, orderCount + 100);
+    leader.runAllTasks();
+    // Successive retries are far apart, as are those of one client among many.
+    OrderRequest[] retries = new OrderRequest[orderCount];
+    Arrays.setAll(retries, index -> createOrder(1 + index * 7919L % orderCount));
+
+    TestReplica.prefetchRequests(leader.history, retries);
+    int taskCount = 0;
+    while (leader.runOneTask()) {
+      taskCount++;
+    }
+
+    // Loading a block takes one task on a worker and one on the loop.
+    assertThat(taskCount).isLessThan(2 * blockCount + 200);
+    for (OrderRequest retry : retries) {
+      assertThat(leader.history.getRequests().findResult(retry)).isEqualTo(Lookup.FOUND);
+      assertThat(leader.history.getRequests().getFoundOrderId())
+          .isEqualTo(
+              OrderIds.createOrderId(TestReplica.SHARD, retry.getClientOrderId().getNumber()));
+    }
   }
 
   @Test
