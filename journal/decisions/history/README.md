@@ -5,5 +5,7 @@
 - [Fills stored, or recomputed from a retained log](fill-storage.md)
 - [The CPU time of recording history](history-recording.md)
 - [History and duplicate detection](history.md)
+- [Updating ID state in batches](id-batches.md)
 - [Listing live orders](order-list.md)
 - [Packed event blocks](packed-blocks.md)
+- [Loading the blocks of a retry storm](retry-storms.md)

@@ -240,7 +240,8 @@ final class IdSearches {
       List<Search> group = new ArrayList<>();
       List<RequestLookup> lookups = new ArrayList<>();
       while (countWaitingSearches() > 0 && group.size() < MAX_SEARCHES_PER_TASK) {
-        Search search = (awaitedSearches.isEmpty() ? queuedSearches : awaitedSearches).removeFirst();
+        Search search =
+            (awaitedSearches.isEmpty() ? queuedSearches : awaitedSearches).removeFirst();
         search.awaited = false;
         if (!search.started && !isCached(search)) {
           group.add(search);

@@ -87,7 +87,8 @@ public final class RetryCache {
 
   /** Returns false if loading the block would add to the cache. */
   boolean isLoaded(long ownerId, long blockNumber) {
-    return generationCapacity == 0 || young.loadedBlocks.contains(new BlockId(ownerId, blockNumber));
+    return generationCapacity == 0
+        || young.loadedBlocks.contains(new BlockId(ownerId, blockNumber));
   }
 
   /** Notes that {@link #addBlock} will follow for the block. */
