@@ -55,12 +55,13 @@ public final class IdWords {
   }
 
   public boolean areEqual(long first, long second) {
-    return first == second || ((first & second) < 0 && findMismatch(first, second) < 0);
+    return first == second || ((first & second) < 0 && compareText(first, second) == 0);
   }
 
   /** Returns 0 if {@code word}, which may be any ID's, has the text of {@code textWord}. */
   public long compareText(long textWord, long word) {
-    return word < 0 && findMismatch(textWord, word) < 0 ? 0 : 1;
+    int length = getLength(textWord);
+    return word < 0 && getLength(word) == length ? length - getPrefixLength(textWord, word) : 1;
   }
 
   /** Returns the length of a text or empty ID. */
@@ -70,8 +71,20 @@ public final class IdWords {
 
   /** Returns how many leading characters two text or empty IDs share. */
   int getPrefixLength(long first, long second) {
-    int mismatch = findMismatch(first, second);
-    return mismatch < 0 ? getLength(first) : mismatch;
+    byte[] bytes = text.getArray();
+    int firstOffset = getOffset(first);
+    int secondOffset = getOffset(second);
+    int maxLength = Math.min(getLength(first), getLength(second));
+    int length = 0;
+    long difference = 0;
+    // A call of Arrays.mismatch takes longer than these few words.
+    for (; difference == 0 && length < maxLength; length += Long.BYTES) {
+      difference =
+          LittleEndian.getLong(bytes, firstOffset + length)
+              ^ LittleEndian.getLong(bytes, secondOffset + length);
+    }
+    int equalCount = Long.numberOfTrailingZeros(difference) >>> 3;
+    return Math.min(length - Long.BYTES + equalCount, maxLength);
   }
 
   void writeSuffix(long word, int prefixLength, ByteWriter target) {
@@ -83,35 +96,35 @@ public final class IdWords {
 
   /** Stores the start of the ID {@code prefixWord}, followed by a range of {@code suffix}. */
   long storeText(long prefixWord, int prefixLength, byte[] suffix, int offset, int suffixLength) {
-    text.writeBytes(text.getArray(), getOffset(prefixWord), prefixLength);
-    text.writeBytes(suffix, offset, suffixLength);
+    text.ensureWritable(2 * ClientOrderId.MAX_LENGTH);
+    byte[] bytes = text.getArray();
+    int start = text.reserveBytes(prefixLength + suffixLength);
+    copyWords(bytes, getOffset(prefixWord), prefixLength, bytes, start);
+    System.arraycopy(suffix, offset, bytes, start + prefixLength, suffixLength);
     return prefixLength + suffixLength == 0 ? EMPTY : createWord(prefixLength + suffixLength);
   }
 
-  /**
-   * Always copies the length of the longest ID, because a copy branches on its length. Leaves room
-   * for such a copy from any offset of the result.
-   */
+  /** Leaves room to read a word of the longest ID from any offset of the result. */
   private static void appendCharacters(byte[] source, int offset, int length, ByteWriter target) {
     target.ensureWritable(2 * ClientOrderId.MAX_LENGTH);
-    byte[] bytes = target.getArray();
-    int targetOffset = target.reserveBytes(length);
-    for (int index = 0; index < ClientOrderId.MAX_LENGTH; index += Long.BYTES) {
-      LittleEndian.putLong(
-          bytes, targetOffset + index, LittleEndian.getLong(source, offset + index));
+    copyWords(source, offset, length, target.getArray(), target.reserveBytes(length));
+  }
+
+  /** Copies one, three or five words, so that few lengths make a branch unpredictable. */
+  private static void copyWords(byte[] source, int offset, int length, byte[] target, int start) {
+    LittleEndian.putLong(target, start, LittleEndian.getLong(source, offset));
+    if (length > Long.BYTES) {
+      copyTwoWords(source, offset + Long.BYTES, target, start + Long.BYTES);
+      if (length > 3 * Long.BYTES) {
+        copyTwoWords(source, offset + 3 * Long.BYTES, target, start + 3 * Long.BYTES);
+      }
     }
   }
 
-  private int findMismatch(long first, long second) {
-    int firstOffset = getOffset(first);
-    int secondOffset = getOffset(second);
-    return Arrays.mismatch(
-        text.getArray(),
-        firstOffset,
-        firstOffset + getLength(first),
-        text.getArray(),
-        secondOffset,
-        secondOffset + getLength(second));
+  private static void copyTwoWords(byte[] source, int offset, byte[] target, int start) {
+    long second = LittleEndian.getLong(source, offset + Long.BYTES);
+    LittleEndian.putLong(target, start, LittleEndian.getLong(source, offset));
+    LittleEndian.putLong(target, start + Long.BYTES, second);
   }
 
   /** Returns the word of the last {@code length} characters. */
