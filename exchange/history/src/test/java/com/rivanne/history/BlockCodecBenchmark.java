@@ -72,15 +72,13 @@ final class BlockCodecBenchmark {
   }
 
   private void measureCosts() {
-    ClientOrderId unusedId = ClientOrderId.of(1);
     System.out.printf(
         "version %d, for each request: %.2f bytes; ns to pack %.0f, decode %.0f, scan %.1f, find %.1f%n",
         version,
         (double) blocks.stream().mapToLong(block -> block.length).sum() / requestCount,
         measureNs(index -> recordEvents(blocks.get(index)), _ -> encoder.copyBlock()),
         measureNs(_ -> {}, this::decodeBlock),
-        measureNs(
-            _ -> {}, index -> EventDecoder.mightUseId(blocks.get(index), 1, unusedId::equals)),
+        measureNs(_ -> {}, this::scanIds),
         measureNs(_ -> {}, this::findRequest));
   }
 
@@ -113,6 +111,11 @@ final class BlockCodecBenchmark {
     while (hasEvent) {
       hasEvent = decoder.readNextEvent();
     }
+  }
+
+  private void scanIds(int index) {
+    Key key = soughtKeys.get(index);
+    EventDecoder.mightUseId(blocks.get(index), key.firm, key.id::equals);
   }
 
   private void findRequest(int index) {
