@@ -119,7 +119,10 @@ final class EventLog {
 
   /** Completes the open block and opens the next, which follows {@code fillCount} fills. */
   void startNextBlock(long firstSequence, long fillCount, long timeUs) {
-    if (hot
+    if (PackingPrototype.DESIGN != PackingPrototype.Design.PRODUCT
+        && encoder instanceof EventRows rows) {
+      cachedBlocks.add(new CompleteBlock(PackingPrototype.completeBlock(rows)));
+    } else if (hot
         && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT
         && encoder instanceof EventRows rows) {
       cachedBlocks.add(new CompleteBlock(rows));
