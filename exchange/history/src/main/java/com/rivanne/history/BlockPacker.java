@@ -88,49 +88,6 @@ final class BlockPacker {
     return packer.drainColumns(rows);
   }
 
-  /** Omits the heads' keys, instruments, attributes and terms, and the clock. */
-  static byte[] packOutcomes(EventRows rows) {
-    BlockPacker packer = PACKERS.get();
-    Arrays.fill(packer.slots, 0, packer.slotCount * SLOT_WORDS, 0);
-    Arrays.fill(packer.rowByOrder, (char) 0);
-    int headCount = rows.getHeadCount();
-    packer.assignSlots(rows.words, headCount);
-    for (int head = 0; head < headCount; head++) {
-      int row = EventRows.FIRST_HEAD_ROW + head * EventRows.ROW_WORDS;
-      if (EventKinds.isNewOrder(packer.kinds[head])) {
-        long sequence = rows.words[row + EventRows.ORDER_SEQUENCE];
-        packer.rowByOrder[OrderIndexes.computeOwnIndex(sequence, rows.firstSequence)] = (char) row;
-        packer.slots[EventKinds.getSlot(packer.kinds[head]) * SLOT_WORDS + BASE_PRICE] =
-            rows.words[row + EventRows.PRICE];
-      }
-    }
-    packer.findLinks(rows.words, rows.getReferenceCount(), rows.ids);
-    packer.encodeReferences(rows.words, rows.getReferenceCount());
-    packer.restateOrders(rows.words, 0, rows.firstSequence);
-    return packer.drainOutcomes(rows);
-  }
-
-  private byte[] drainOutcomes(EventRows rows) {
-    block.clear();
-    for (int head = 0; head < rows.getHeadCount(); head++) {
-      // The category, the result, the expiry and the number of fills.
-      kinds[head] &= 0x003F_F000_010F_FF00L;
-    }
-    wordPacker.packWords(kinds, rows.getHeadCount(), block);
-    KeyPacker.Keys keys = new KeyPacker.Keys(firms, ids, rows.ids);
-    keyPacker.packPart(keys, 0, restatedCount, wordPacker, block);
-    wordPacker.packWords(codes, Math.ceilDiv(rows.getReferenceCount(), CODES_PER_WORD), block);
-    wordPacker.packWords(links, linkCount, block);
-    wordPacker.packWords(ages, restatedCount, block);
-    restatedTerms.drainPairs(wordPacker, block);
-    filledQuantities.drainWords(wordPacker, block);
-    firstFillSequences.drainWords(wordPacker, block);
-    fillSequenceSkips.drainWords(wordPacker, block);
-    // Stands for the log positions of the block's entries.
-    writeClockField(rows, EventRows.TIME);
-    return block.toByteArray();
-  }
-
   /** An instrument that collides with another only takes a further slot. */
   private void assignSlots(long[] words, int headCount) {
     char[] table = slotByInstrument;

@@ -119,10 +119,7 @@ final class EventLog {
 
   /** Completes the open block and opens the next, which follows {@code fillCount} fills. */
   void startNextBlock(long firstSequence, long fillCount, long timeUs) {
-    if (PackingPrototype.DESIGN != PackingPrototype.Design.PRODUCT
-        && encoder instanceof EventRows rows) {
-      cachedBlocks.add(new CompleteBlock(PackingPrototype.completeBlock(rows)));
-    } else if (hot
+    if (hot
         && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT
         && encoder instanceof EventRows rows) {
       cachedBlocks.add(new CompleteBlock(rows));

@@ -45,7 +45,6 @@ public class ShardBenchmark extends FlowBenchmark {
   public void verifyAndClose() throws IOException {
     recorder.close();
     replayer.close();
-    System.out.println("outcome ratio " + com.rivanne.history.PackingPrototype.getOutcomeShare());
     verifyTotal("sequence count", replayer.countSequences(), recorder.countSequences());
   }
 }
