@@ -1,16 +1,9 @@
 package com.rivanne.protocol;
 
-import org.jspecify.annotations.Nullable;
-
-/** A reusable holder of one trade between a buy and a sell order. Not thread-safe. */
+/** A reusable holder of one trade between two resting orders. Not thread-safe. */
 public final class Trade {
-  private static final int NO_AGGRESSOR = -1;
-
   private final Party buyer = new Party();
   private final Party seller = new Party();
-  // Indexed by the code of the side. Sides are unpredictable, so no branch selects a party.
-  private final Party[] parties = {buyer, seller};
-  private int aggressorSideCode = NO_AGGRESSOR;
   private int instrumentId;
   private long sequence;
   private long price;
@@ -48,9 +41,7 @@ public final class Trade {
     }
   }
 
-  /**
-   * Sets all but the parties and the aggressor. {@code newSequence} counts within the instrument.
-   */
+  /** Sets all but the parties. {@code newSequence} counts within the instrument. */
   public Trade setTerms(int newInstrumentId, long newSequence, long newPrice, long newQuantity) {
     instrumentId = newInstrumentId;
     sequence = newSequence;
@@ -81,25 +72,5 @@ public final class Trade {
 
   public Party getSeller() {
     return seller;
-  }
-
-  /** Returns the side of the incoming order, or null if both orders were resting. */
-  public @Nullable Side getAggressorSide() {
-    return aggressorSideCode == NO_AGGRESSOR ? null : Side.fromCode(aggressorSideCode);
-  }
-
-  public Trade setAggressorSide(@Nullable Side side) {
-    aggressorSideCode = side == null ? NO_AGGRESSOR : side.getCode();
-    return this;
-  }
-
-  /**
-   * Returns the aggressor's counterparty. Throws IllegalStateException if there is no aggressor.
-   */
-  public Party getPassiveParty() {
-    if (aggressorSideCode == NO_AGGRESSOR) {
-      throw new IllegalStateException("trade " + sequence + " has no aggressor");
-    }
-    return parties[aggressorSideCode ^ 1];
   }
 }

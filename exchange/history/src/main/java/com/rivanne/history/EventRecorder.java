@@ -257,17 +257,15 @@ public final class EventRecorder {
     publishEvent();
   }
 
-  /** Records a trade whose aggressor is the order in progress. */
-  public void appendTrade(Trade trade) {
-    long quantity = trade.getQuantity();
-    Trade.Party passive = trade.getPassiveParty();
+  /** Records a fill of the order in progress. {@code fillSequence} counts within the instrument. */
+  public void appendFill(long fillSequence, long price, long quantity, Trade.Party passive) {
     checkOrderInProgress(true);
     if (quantity < 1 || quantity > event.remainingQuantity) {
       throw new IllegalArgumentException(
           "fill quantity " + quantity + " is outside 1.." + event.remainingQuantity);
     }
     startEvent(EventType.FILL);
-    addFill(trade, passive);
+    addFill(fillSequence, price, quantity, passive);
     log.getEncoder().writeFill(event);
     finishEvent(event.sequence + 1);
   }
@@ -298,7 +296,7 @@ public final class EventRecorder {
     if (buyer.getRemainingQuantity() == 0) {
       addEndedId(buyer.getClientOrderId());
     }
-    addFill(trade, trade.getSeller());
+    addFill(trade.getSequence(), trade.getPrice(), trade.getQuantity(), trade.getSeller());
     publishEvent();
   }
 
@@ -311,10 +309,10 @@ public final class EventRecorder {
     }
   }
 
-  private void addFill(Trade trade, Trade.Party passive) {
-    event.addFill(trade.getQuantity());
-    event.fillSequence = trade.getSequence();
-    event.fillPrice = trade.getPrice();
+  private void addFill(long fillSequence, long price, long quantity, Trade.Party passive) {
+    event.addFill(quantity);
+    event.fillSequence = fillSequence;
+    event.fillPrice = price;
     event.passiveOrderSequence = OrderIds.getReportSequence(passive.getOrderId());
     event.passiveFirm = passive.getFirm();
     event.passiveClientOrderId.copyFrom(passive.getClientOrderId());

@@ -133,15 +133,11 @@ final class HistoryBenchmark {
     long fillSequence = ++fillSequences[replica.getGroupId()][request.getInstrumentId()];
     history
         .getRecorder()
-        .appendTrade(
-            Trades.createTrade(
-                fillSequence,
-                request.getPrice() - 100L * random.nextInt(2),
-                request.getQuantity(),
-                passiveOrderId,
-                passiveFirm,
-                passiveId,
-                100L * random.nextInt(2)));
+        .appendFill(
+            fillSequence,
+            request.getPrice() - 100L * random.nextInt(2),
+            request.getQuantity(),
+            Trades.createParty(passiveOrderId, passiveFirm, passiveId, 100L * random.nextInt(2)));
     history.getRecorder().finishOrder(false);
     passiveId.copyFrom(request.getClientOrderId());
   }

@@ -252,11 +252,11 @@ final class HistoryModel {
             history ->
                 history
                     .getRecorder()
-                    .appendTrade(
-                        Trades.createTrade(
-                            sequence,
-                            resting.getPrice(),
-                            quantity,
+                    .appendFill(
+                        sequence,
+                        resting.getPrice(),
+                        quantity,
+                        Trades.createParty(
                             passive.orderId,
                             resting.getFirm(),
                             resting.getClientOrderId(),

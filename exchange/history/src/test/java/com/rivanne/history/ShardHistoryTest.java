@@ -176,7 +176,7 @@ class ShardHistoryTest {
     replica
         .history
         .getRecorder()
-        .appendTrade(Trades.createTrade(1, 100, 1, orderId, 1, ClientOrderId.of(2), 0));
+        .appendFill(1, 100, 1, Trades.createParty(orderId, 1, ClientOrderId.of(2), 0));
     replica.history.getRecorder().finishOrder(false);
 
     assertThat(findOriginal(2)).isEqualTo(Lookup.FOUND);
@@ -233,7 +233,7 @@ class ShardHistoryTest {
       replica
           .history
           .getRecorder()
-          .appendTrade(Trades.createTrade(fill, 100, 1, orderId, 2, ClientOrderId.of(fill), 0));
+          .appendFill(fill, 100, 1, Trades.createParty(orderId, 2, ClientOrderId.of(fill), 0));
     }
     replica.history.getRecorder().finishOrder(false);
     acceptOrders(replica, 2, 200);

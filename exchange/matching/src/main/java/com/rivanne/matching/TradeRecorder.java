@@ -13,6 +13,7 @@ final class TradeRecorder implements FillListener {
   private final OrderStore orders;
   private final EventRecorder recorder;
   private final ShardEpochs epochs;
+  private final Trade.Party passive = new Trade.Party();
   private final Trade trade = new Trade();
 
   TradeRecorder(OrderStore orders, ShardHistory history, ShardEpochs epochs) {
@@ -24,14 +25,8 @@ final class TradeRecorder implements FillListener {
   @Override
   public void onFill(
       OrderRequest incoming, int restingOrder, long fillSequence, long price, long quantity) {
-    // The recorder has the aggressor already.
-    Trade.Party passive =
-        trade
-            .setTerms(incoming.getInstrumentId(), fillSequence, price, quantity)
-            .setAggressorSide(incoming.getSide())
-            .getPassiveParty();
     orders.loadParty(restingOrder, passive);
-    recorder.appendTrade(trade);
+    recorder.appendFill(fillSequence, price, quantity, passive);
     // Swaps the firms if the incoming order sells. Sides are unpredictable, so no branch does.
     int swapBits = (incoming.getFirm() ^ passive.getFirm()) & -incoming.getSideCode();
     epochs.addFill(
@@ -44,9 +39,7 @@ final class TradeRecorder implements FillListener {
 
   void recordAuctionFill(
       int buyOrder, int sellOrder, long fillSequence, long price, long quantity) {
-    trade
-        .setTerms(orders.getInstrumentId(buyOrder), fillSequence, price, quantity)
-        .setAggressorSide(null);
+    trade.setTerms(orders.getInstrumentId(buyOrder), fillSequence, price, quantity);
     orders.loadParty(buyOrder, trade.getBuyer());
     orders.loadParty(sellOrder, trade.getSeller());
     recorder.appendAuctionTrade(trade);

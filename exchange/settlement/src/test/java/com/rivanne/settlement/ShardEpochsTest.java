@@ -26,7 +26,6 @@ class ShardEpochsTest {
 
     actual.addTrade(trade);
 
-    assertThat(trade.getAggressorSide()).isNull();
     assertThat(actual.getFillDigest()).isNotZero().isEqualTo(expected.getFillDigest());
   }
 

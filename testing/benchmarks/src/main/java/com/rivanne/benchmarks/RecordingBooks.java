@@ -23,7 +23,7 @@ final class RecordingBooks implements FillListener, ReportSink {
   private final OrderStore orders = new OrderStore(1);
   private final OrderBook[] books = new OrderBook[Venue.EVENT_LOOP.instrumentCount()];
   private final OrderRequest request = new OrderRequest();
-  private final Trade trade = new Trade();
+  private final Trade.Party passive = new Trade.Party();
   private final @Nullable ShardHistory history;
   private final boolean storesFills;
   private long notional;
@@ -63,11 +63,8 @@ final class RecordingBooks implements FillListener, ReportSink {
       OrderRequest incoming, int restingOrder, long fillSequence, long price, long quantity) {
     notional += price * quantity;
     if (history != null && storesFills) {
-      trade
-          .setTerms(incoming.getInstrumentId(), fillSequence, price, quantity)
-          .setAggressorSide(incoming.getSide());
-      orders.loadParty(restingOrder, trade.getPassiveParty());
-      history.getRecorder().appendTrade(trade);
+      orders.loadParty(restingOrder, passive);
+      history.getRecorder().appendFill(fillSequence, price, quantity, passive);
     }
   }
 
