@@ -54,5 +54,6 @@ to 42, while the book's rose from 1,308 to 1,629. The alignment of filters has n
 
 - A text ID costs twice a number, half of that in two dependent misses, on its row and its text. Rows that hold the text would save about a quarter by my
   estimate, and take 64 bytes for every firm below the highest that uses text.
+- At `709f1630`, one run of the whole benchmark took 975 ns for `OPEN`, 1,066 for `RANDOM_IDS` and 1,742 for `TEXT_IDS`. ID code has 236 ns of that last difference of 767.
 - A leader hashes an ID that does not rise twice, at admission and in the flush.
 - A leader could log its spans, so that followers need no rows until they lead. That costs about 2 bytes a request.

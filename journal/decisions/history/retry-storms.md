@@ -20,18 +20,19 @@ the prefetched ones. The rule of two misses remains for small storms.
 
 ## Measurements
 
-`open` at 300,000/s for 20 s with such a storm every 5 s, on 16 shards and 12 CPUs. One verified run each. The second build also has the block format
-of cluster version 5. The JIT compilers took over 3 cores in both.
+`open` at 300,000/s for 20 s with such a storm every 5 s, on 16 shards and 12 CPUs of a loaded machine. Every run was verified. In the first pair, the JIT compilers
+took over 3 cores, and the second build also had the block format of cluster version 5. The other two pairs differ only in this change.
 
-| | Refused | p50, ms | p99, ms | Cores for lookups |
+| Pair | Refused, before / after | p50, ms | p99, ms | Cores for lookups |
 |---|---|---|---|---|
-| Before | 377,106 | 42 | 4,850 | 0.92 |
-| After | 2,096 | 26 | 2,015 | 0.27 |
+| 1 | 377,106 / 2,096 | 42 / 26 | 4,850 / 2,015 | 0.92 / 0.27 |
+| 2 | 39,470 / 5,757 | 32 / 122 | 7,897 / 3,015 | 1.32 / 0.41 |
+| 3 | 3,296 / 795 | 33 / 11 | 2,802 / 1,352 | 0.40 / 0.24 |
 
 By itself, in `ShardHistoryTest`, the rule cuts a storm over 1,000 small blocks from 4,000 tasks to under 2,200, of which 2,000 load the blocks.
 
 ## Open
 
-- A storm still delays orders by 1 to 2 s on that cluster. The loop takes about 1 µs to add a request to the retry cache and 1.4 µs to find it. Neither overlaps its cache misses.
+- A storm still delays orders by 1 to 3 s on that cluster. The loop takes about 1 µs to add a request to the retry cache and 1.4 µs to find it. Neither overlaps its cache misses.
 - Searches are still 63% of the workers' time, and loading 34%.
 - A retry of any age still costs a worker about 40 µs.
