@@ -82,7 +82,7 @@ final class MatchPreview {
   boolean mayRestAsMarketOrder(OrderRequest request, OrderBook book) {
     return request.getOrderType() == OrderType.MARKET
         && (book.isCollecting()
-            || (limitPrice != bandLimitPrice && request.getTimeInForce() == TimeInForce.DAY));
+            || (book.hasRanges() && request.getTimeInForce() == TimeInForce.DAY));
   }
 
   long getLimitPrice() {

@@ -61,7 +61,8 @@ final class RiskChecker {
     if (maxValue != 0 && preview.mayRestAsMarketOrder(request, book)) {
       long referencePrice =
           markets.getMarket(request.getInstrumentId()).getPrices().getReferencePrice();
-      if (referencePrice == Prices.NONE) {
+      // Ranges without a reference are inactive.
+      if (referencePrice == Prices.NONE && book.isCollecting()) {
         return Reason.NO_REFERENCE_PRICE;
       }
       if (referencePrice > maxValue / request.getQuantity()) {

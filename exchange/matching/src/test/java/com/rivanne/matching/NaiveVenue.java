@@ -1,9 +1,12 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.control.AuctionCommand;
+import com.rivanne.cluster.control.AuctionId;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.protocol.Action;
+import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderStatus;
@@ -16,11 +19,10 @@ import com.rivanne.protocol.TimeInForce;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -32,7 +34,7 @@ final class NaiveVenue {
   private final Map<Integer, Long> fillCounts = new HashMap<>();
   private final List<Fill> fills = new ArrayList<>();
   private final List<Cancellation> cancellations = new ArrayList<>();
-  private final Set<Integer> haltedInstrumentIds = new HashSet<>();
+  private final Map<Integer, NaiveMarket> markets = new TreeMap<>();
   private final List<ShardCommand.SetFirmControl> firmControls = new ArrayList<>();
   private final Map<Integer, PriceBand> bands = new HashMap<>();
   private final Map<Integer, Long> lastPrices = new HashMap<>();
@@ -62,6 +64,24 @@ final class NaiveVenue {
     }
   }
 
+  NaiveVenue() {
+    TestShard.INSTRUMENTS.forEach(
+        instrument -> markets.put(instrument.id(), new NaiveMarket(instrument.tickSize())));
+  }
+
+  NaiveMarket getMarket(int instrumentId) {
+    return markets.get(instrumentId);
+  }
+
+  void sealEpoch() {
+    markets.forEach(
+        (instrumentId, market) -> {
+          if (market.countSeal()) {
+            endAuction(instrumentId);
+          }
+        });
+  }
+
   Map<Key, Decision> getDecisions() {
     return decisions;
   }
@@ -86,7 +106,8 @@ final class NaiveVenue {
   void applyCommand(ShardCommand command) {
     switch (command) {
       case ShardCommand.SetHalted(var ids, boolean halted) ->
-          ids.forEach(halted ? haltedInstrumentIds::add : haltedInstrumentIds::remove);
+          selectMarkets(ids).forEach(market -> market.halted = halted);
+      case AuctionCommand auctionCommand -> applyAuctionCommand(auctionCommand);
       case ShardCommand.SetFirmControl control -> {
         firmControls.addFirst(control);
         cancelOrders(
@@ -104,6 +125,100 @@ final class NaiveVenue {
           cancelOrders(order -> ids.contains(order.ownerId), CancelCause.DISCONNECT);
       default -> throw new IllegalArgumentException("the model lacks " + command);
     }
+  }
+
+  private void applyAuctionCommand(AuctionCommand command) {
+    switch (command) {
+      case AuctionCommand.StartAuctions(var ids, AuctionType type, long referencePrice) -> {
+        for (NaiveMarket market : selectMarkets(ids)) {
+          market.halted = false;
+          market.setReferences(referencePrice);
+          market.startAuction(type);
+        }
+        cancelOrders(
+            order -> !getMarket(order.key.instrumentId()).acceptsTimeInForce(order.terms),
+            CancelCause.UNFILLED);
+      }
+      case AuctionCommand.EndAuctions(var auctions) -> {
+        for (AuctionId auction : auctions) {
+          NaiveMarket market = getMarket(auction.instrumentId());
+          if (market.auction != null && market.auctionNumber == auction.number()) {
+            market.extensible = false;
+            market.remainingSealCount = 1;
+            if (!market.halted) {
+              endAuction(auction.instrumentId());
+            }
+          }
+        }
+      }
+      case AuctionCommand.SetRanges(var ids, var ranges, long referencePrice) -> {
+        for (NaiveMarket market : selectMarkets(ids)) {
+          market.setReferences(referencePrice);
+          market.ranges = ranges;
+        }
+      }
+      case AuctionCommand.SetClosed(var ids, boolean closed) ->
+          selectMarkets(ids).forEach(market -> market.closed = closed && market.auction == null);
+      default -> throw new IllegalArgumentException("the model lacks " + command);
+    }
+  }
+
+  private List<NaiveMarket> selectMarkets(List<Integer> instrumentIds) {
+    return instrumentIds.stream().filter(markets::containsKey).map(markets::get).toList();
+  }
+
+  private void endAuction(int instrumentId) {
+    NaiveMarket market = getMarket(instrumentId);
+    List<NaiveAuction.Interest> interests =
+        restingOrders.stream()
+            .filter(order -> order.key.instrumentId() == instrumentId)
+            .map(
+                order ->
+                    new NaiveAuction.Interest(
+                        order.terms.getSide(),
+                        order.terms.getPrice(),
+                        order.getRemainingQuantity()))
+            .toList();
+    long price = NaiveAuction.findPrice(interests, market.referencePrice, market.tickSize);
+    if (market.needsExtension(price)) {
+      market.startTimer(false);
+      return;
+    }
+    if (price != Prices.NONE) {
+      for (long volume = NaiveAuction.computeVolume(interests, price); volume > 0; ) {
+        volume -=
+            executeTrade(
+                findFirstOrder(instrumentId, Side.BUY),
+                findFirstOrder(instrumentId, Side.SELL),
+                price);
+        restingOrders.removeIf(order -> order.status != OrderStatus.LIVE);
+      }
+      market.setReferences(price);
+      bands.computeIfPresent(instrumentId, (_, band) -> band.withReferencePrice(price));
+    }
+    cancelOrders(
+        order -> order.key.instrumentId() == instrumentId && !isDayLimit(order.terms),
+        CancelCause.UNFILLED);
+    market.closed = market.auction == AuctionType.CLOSING;
+    market.auction = null;
+    market.remainingSealCount = 0;
+  }
+
+  private Order findFirstOrder(int instrumentId, Side side) {
+    long sign = side == Side.BUY ? -1 : 1;
+    return restingOrders.stream()
+        .filter(order -> order.key.instrumentId() == instrumentId && order.terms.getSide() == side)
+        .min(
+            Comparator.comparingLong(
+                order ->
+                    order.terms.getPrice() == Prices.NONE
+                        ? Long.MIN_VALUE
+                        : sign * order.terms.getPrice()))
+        .orElseThrow();
+  }
+
+  private static boolean isDayLimit(OrderRequest terms) {
+    return terms.getOrderType() == OrderType.LIMIT && terms.getTimeInForce() == TimeInForce.DAY;
   }
 
   Reason submitRequest(OrderRequest request) {
@@ -186,10 +301,15 @@ final class NaiveVenue {
     long maxValue = getControl(request, FirmControl.MAX_ORDER_VALUE);
     if (getControl(request, FirmControl.BLOCKED) != 0) {
       return Reason.FIRM_BLOCKED;
-    } else if (haltedInstrumentIds.contains(request.getInstrumentId()) && !isReduction(request)) {
-      return Reason.INSTRUMENT_HALTED;
     }
-    PriceBand band = bands.get(request.getInstrumentId());
+    NaiveMarket market = getMarket(request.getInstrumentId());
+    Order replaced = request.getAction() == Action.REPLACE ? findOriginalOrder(request) : null;
+    if (market.checkPhase(request) != Reason.NONE && !isReduction(request)) {
+      return market.checkPhase(request);
+    } else if (replaced != null && !isDayLimit(replaced.terms)) {
+      return Reason.NOT_ALLOWED_IN_PHASE;
+    }
+    PriceBand band = market.auction == null ? bands.get(request.getInstrumentId()) : null;
     boolean pricedThrough =
         request.getOrderType() == OrderType.LIMIT && isPricedThrough(request, band);
     if (!pricedThrough) {
@@ -206,7 +326,13 @@ final class NaiveVenue {
         request.getOrderType() == OrderType.LIMIT
             ? findCounterparties(request)
             : findCounterpartiesInBand(request);
-    for (Order resting : selectTradingOrders(request, crossed)) {
+    if (maxValue != 0 && request.getOrderType() == OrderType.MARKET && mayJoinAuction(request)) {
+      if (market.referencePrice == Prices.NONE) {
+        return Reason.NO_REFERENCE_PRICE;
+      }
+      price = market.referencePrice;
+    }
+    for (Order resting : selectTradingOrders(request, selectInRanges(crossed))) {
       price = Math.max(price, resting.terms.getPrice());
     }
     if (maxValue != 0 && price * request.getQuantity() > maxValue) {
@@ -215,9 +341,25 @@ final class NaiveVenue {
     return pricedThrough && !isReduction(request) ? Reason.PRICE_BAND : Reason.NONE;
   }
 
+  private boolean mayJoinAuction(OrderRequest request) {
+    NaiveMarket market = getMarket(request.getInstrumentId());
+    return market.auction != null
+        || (market.ranges != null
+            && market.referencePrice != Prices.NONE
+            && request.getTimeInForce() == TimeInForce.DAY);
+  }
+
+  private List<Order> selectInRanges(List<Order> crossed) {
+    return crossed.stream()
+        .takeWhile(
+            resting -> getMarket(resting.key.instrumentId()).isInRanges(resting.terms.getPrice()))
+        .toList();
+  }
+
   private boolean isReduction(OrderRequest request) {
     Order order = request.getAction() == Action.REPLACE ? findOriginalOrder(request) : null;
     return order != null
+        && isDayLimit(order.terms)
         && request.getSide() == order.terms.getSide()
         && request.getPrice() == order.terms.getPrice()
         && request.getQuantity() <= order.terms.getQuantity();
@@ -328,19 +470,21 @@ final class NaiveVenue {
     }
     restingOrders.remove(order);
     restingOrders.add(order);
-    boolean mayRest =
-        terms.getOrderType() == OrderType.LIMIT && terms.getTimeInForce() == TimeInForce.DAY;
+    NaiveMarket market = getMarket(key.instrumentId());
     order.status = OrderStatus.LIVE;
     SelfTradePrevention mode = terms.getSelfTradePrevention();
     Predicate<Order> mayTrade =
         resting -> mode == SelfTradePrevention.NONE || resting.key.firm() != key.firm();
     List<Order> crossed = findCounterparties(terms);
-    List<Order> counterparties = findCounterpartiesInBand(terms);
+    List<Order> inBand = findCounterpartiesInBand(terms);
+    List<Order> counterparties = selectInRanges(inBand);
     long earlierFilledQuantity = order.filledQuantity;
     if (isKilled(terms, crossed.stream())) {
       cancelOrder(order, CancelCause.UNFILLED);
-    } else if (isKilled(terms, counterparties.stream())) {
+    } else if (isKilled(terms, inBand.stream())) {
       cancelOrder(order, CancelCause.PRICE_BAND);
+    } else if (isKilled(terms, counterparties.stream())) {
+      cancelOrder(order, CancelCause.UNFILLED);
     } else if (isKilled(terms, removeSelfTrades(terms, counterparties))) {
       cancelOrder(order, CancelCause.SELF_TRADE);
     }
@@ -348,7 +492,7 @@ final class NaiveVenue {
       if (order.status != OrderStatus.LIVE) {
         break;
       } else if (mayTrade.test(resting)) {
-        executeTrade(order, resting);
+        executeTrade(order, resting, resting.terms.getPrice());
         continue;
       }
       if (mode != SelfTradePrevention.CANCEL_INCOMING) {
@@ -358,11 +502,19 @@ final class NaiveVenue {
         cancelOrder(order, CancelCause.SELF_TRADE);
       }
     }
+    if (order.status == OrderStatus.LIVE && !inBand.equals(counterparties)) {
+      market.startAuction(AuctionType.VOLATILITY);
+      market.startTimer(true);
+    }
+    boolean mayRest = market.auction == null ? isDayLimit(terms) : market.acceptsTimeInForce(terms);
     if (order.status == OrderStatus.LIVE && !mayRest) {
       cancelOrder(
-          order, crossed.equals(counterparties) ? CancelCause.UNFILLED : CancelCause.PRICE_BAND);
+          order,
+          crossed.equals(inBand) || market.auction != null
+              ? CancelCause.UNFILLED
+              : CancelCause.PRICE_BAND);
     }
-    if (order.filledQuantity > earlierFilledQuantity) {
+    if (order.filledQuantity > earlierFilledQuantity && market.auction == null) {
       moveBand(order);
     }
     restingOrders.removeIf(resting -> resting.status != OrderStatus.LIVE);
@@ -374,6 +526,9 @@ final class NaiveVenue {
   }
 
   private List<Order> findCounterparties(OrderRequest terms) {
+    if (getMarket(terms.getInstrumentId()).auction != null) {
+      return List.of();
+    }
     long sign = terms.getSide() == Side.BUY ? 1 : -1;
     long limit =
         terms.getOrderType() == OrderType.MARKET ? Long.MAX_VALUE : sign * terms.getPrice();
@@ -385,10 +540,11 @@ final class NaiveVenue {
         .toList();
   }
 
-  private void executeTrade(Order incoming, Order resting) {
+  /** Returns the quantity. */
+  private long executeTrade(Order incoming, Order resting, long price) {
     long quantity = Math.min(incoming.getRemainingQuantity(), resting.getRemainingQuantity());
     long sequence = fillCounts.merge(incoming.key.instrumentId(), 1L, Long::sum);
-    long price = resting.terms.getPrice();
+    getMarket(incoming.key.instrumentId()).referencePrice = price;
     lastPrices.put(incoming.key.instrumentId(), price);
     for (Order order : List.of(incoming, resting)) {
       order.filledQuantity += quantity;
@@ -399,5 +555,6 @@ final class NaiveVenue {
       fills.add(
           new Fill(order.key, sequence, order.terms.getSide(), price, quantity, remainingQuantity));
     }
+    return quantity;
   }
 }

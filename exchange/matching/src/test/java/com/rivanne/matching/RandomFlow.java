@@ -1,9 +1,13 @@
 package com.rivanne.matching;
 
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.AuctionCommand;
+import com.rivanne.cluster.control.AuctionId;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.cluster.control.VolatilityRanges;
+import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderRequest;
@@ -15,6 +19,7 @@ import com.rivanne.protocol.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 
 /** Requests with valid terms: every action and option, every form of ID, retries and conflicts. */
 final class RandomFlow {
@@ -22,6 +27,7 @@ final class RandomFlow {
   private final int priceLevelCount;
   private final List<OrderRequest> requests = new ArrayList<>();
   private boolean drawsExtensions;
+  private boolean drawsAuctions;
 
   RandomFlow(long seed) {
     random = new SplittableRandom(seed);
@@ -32,6 +38,53 @@ final class RandomFlow {
   RandomFlow enableExtensions() {
     drawsExtensions = true;
     return this;
+  }
+
+  /** Makes some later orders {@code at_open} or {@code at_close}. */
+  RandomFlow enableAuctions() {
+    drawsAuctions = true;
+    return this;
+  }
+
+  boolean drawsAuctions() {
+    return drawsAuctions;
+  }
+
+  /** {@code auctionNumbers} returns the number of an instrument's latest auction. */
+  ShardCommand createAuctionCommand(IntToLongFunction auctionNumbers) {
+    int instrumentId = 2 * random.nextInt(2);
+    List<Integer> ids = List.of(instrumentId, 1);
+    long referencePrice =
+        random.nextInt(3) == 0
+            ? 10_000 + random.nextLong(-priceLevelCount, priceLevelCount)
+            : Prices.NONE;
+    return switch (random.nextInt(12)) {
+      case 0 -> new AuctionCommand.StartAuctions(ids, AuctionType.OPENING, referencePrice);
+      case 1 ->
+          new AuctionCommand.StartAuctions(
+              ids,
+              random.nextBoolean() ? AuctionType.CLOSING : AuctionType.REOPENING,
+              referencePrice);
+      case 2, 3 ->
+          new AuctionCommand.SetRanges(
+              ids, random.nextInt(4) == 0 ? null : createRanges(), referencePrice);
+      case 4, 5, 6 -> new AuctionCommand.SetClosed(List.of(0, 2), random.nextInt(8) == 0);
+      default ->
+          new AuctionCommand.EndAuctions(
+              List.of(
+                  new AuctionId(
+                      instrumentId,
+                      Math.max(
+                          0, auctionNumbers.applyAsLong(instrumentId) - random.nextInt(6) / 5))));
+    };
+  }
+
+  private VolatilityRanges createRanges() {
+    return new VolatilityRanges(
+        random.nextInt(1, 3 * priceLevelCount),
+        random.nextBoolean() ? 0 : random.nextInt(1, 5 * priceLevelCount),
+        random.nextInt(1, 4),
+        0);
   }
 
   List<OrderRequest> createBatch() {
@@ -129,6 +182,8 @@ final class RandomFlow {
     if (random.nextInt(5) == 0) {
       request.setTimeInForce(random.nextBoolean() ? TimeInForce.IOC : TimeInForce.FOK);
       request.setQuantity(random.nextLong(1, 100));
+    } else if (drawsAuctions && random.nextInt(6) == 0) {
+      request.setTimeInForce(random.nextBoolean() ? TimeInForce.AT_OPEN : TimeInForce.AT_CLOSE);
     }
     return request
         .setFirm(1 + random.nextInt(TestShard.FIRM_COUNT))

@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Action;
@@ -51,6 +52,30 @@ class ShardStatePropertiesTest {
         .contains(Reason.ORDER_ID_MISMATCH, Reason.CANCELLED_BEFORE_ARRIVAL);
   }
 
+  @Property(seed = "7", tries = 24)
+  void shouldAgreeWithNaiveVenueOnAuctions(@ForAll long seed) {
+    assertThat(compareWithNaiveVenue(seed, new RandomFlow(seed).enableAuctions()))
+        .contains(Reason.NOT_ALLOWED_IN_PHASE);
+  }
+
+  /** Seals an epoch, and sometimes applies a command. */
+  private static void advanceAuctions(
+      RandomFlow flow, int batchIndex, TestShard shard, NaiveVenue model) {
+    model.sealEpoch();
+    shard.sealEpochs(batchIndex, batchIndex - 1);
+    if (batchIndex % 2 == 0) {
+      ShardCommand command = flow.createAuctionCommand(id -> model.getMarket(id).auctionNumber);
+      model.applyCommand(command);
+      for (InstrumentStatus status : shard.applyCommand(command).auctions().instruments()) {
+        NaiveMarket market = model.getMarket(status.instrumentId());
+        assertThat(status.auction() == null ? null : status.auction().type())
+            .isEqualTo(market.auction);
+        assertThat(status.referencePrice()).isEqualTo(market.referencePrice);
+        assertThat(status.staticReferencePrice()).isEqualTo(market.staticPrice);
+      }
+    }
+  }
+
   /** Returns the reasons that occurred. */
   private static Set<Reason> compareWithNaiveVenue(long seed, RandomFlow flow) {
     TestShard shard = new TestShard(seed, ShardLimits.DEFAULT);
@@ -59,6 +84,9 @@ class ShardStatePropertiesTest {
     Set<CancelCause> causes = EnumSet.noneOf(CancelCause.class);
     for (int batchIndex = 1; batchIndex <= BATCH_COUNT; batchIndex++) {
       List<OrderRequest> batch = flow.createBatch();
+      if (flow.drawsAuctions()) {
+        advanceAuctions(flow, batchIndex, shard, model);
+      }
       if (batchIndex % 4 == 0) {
         ShardCommand command = flow.createCommand();
         model.applyCommand(command);
@@ -121,6 +149,11 @@ class ShardStatePropertiesTest {
     compareReplicas(seed, new RandomFlow(seed).enableExtensions());
   }
 
+  @Property(seed = "8")
+  void shouldKeepReplicasIdenticalInAuctions(@ForAll long seed) {
+    compareReplicas(seed, new RandomFlow(seed).enableAuctions());
+  }
+
   private static void compareReplicas(long seed, RandomFlow flow) {
     ShardLimits limits = new ShardLimits(150, 40, 6);
     TestShard running = new TestShard(seed, limits);
@@ -138,6 +171,13 @@ class ShardStatePropertiesTest {
         assertThat(running.applyCommand(command).cancelledOrderCount())
             .isEqualTo(restarted.applyCommand(command).cancelledOrderCount());
       }
+      if (flow.drawsAuctions()) {
+        ShardCommand command = flow.createAuctionCommand(id -> findAuctionNumber(running, id));
+        assertThat(running.applyCommand(command).auctions())
+            .isEqualTo(restarted.applyCommand(command).auctions());
+        running.sealEpochs(30L * batchIndex, 30L * batchIndex - 30);
+        restarted.sealEpochs(30L * batchIndex, 30L * batchIndex - 30);
+      }
       byte[] entry = encodeExtremeEntry(batch, batchIndex, random);
 
       assertThat(running.applyEntry(entry))
@@ -151,6 +191,11 @@ class ShardStatePropertiesTest {
         restarted.restartFromSnapshot();
       }
     }
+  }
+
+  private static long findAuctionNumber(TestShard shard, int instrumentId) {
+    InstrumentStatus.Auction auction = shard.getStatus(instrumentId).auction();
+    return auction == null ? 0 : auction.id().number();
   }
 
   private static byte[] encodeExtremeEntry(

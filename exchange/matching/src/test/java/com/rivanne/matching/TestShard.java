@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse;
+import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.RequestRecord;
@@ -126,6 +127,13 @@ final class TestShard implements ReportSink {
   ControlResponse.Outcome applyCommand(ShardCommand command) {
     applyEntry(ShardEntries.encodeCommand(state.getCommands().getControls().revision(), command));
     return state.getCommands().getLastOutcome();
+  }
+
+  InstrumentStatus getStatus(int instrumentId) {
+    return state.getAuctions().describeMarkets().instruments().stream()
+        .filter(status -> status.instrumentId() == instrumentId)
+        .findAny()
+        .orElseThrow();
   }
 
   /** Encodes {@code requests} as the next ones of the default stream. */
