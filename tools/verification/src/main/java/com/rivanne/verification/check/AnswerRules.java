@@ -10,7 +10,6 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.verification.event.Event;
-import com.rivanne.verification.event.Restriction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -93,9 +91,14 @@ final class AnswerRules {
       return false;
     }
     Set<Reason> reasons = findRejections(history);
-    Predicate<Restriction> rejects = band -> book.violatesBand(history.getRequest(), band);
+    boolean isReduction = book.isReduction(history.getRequest());
     if (reason == Reason.PRICE_BAND) {
-      return controls.findBands(history, false).stream().anyMatch(rejects);
+      return !isReduction
+          && controls.findBands(history, false).stream()
+              .anyMatch(band -> band.forbidsRequest(history.getRequest()));
+    }
+    if (!isReduction && violatesPhase(history, /* certainly= */ history.isAccepted())) {
+      reasons.add(Reason.NOT_ALLOWED_IN_PHASE);
     }
     long sellValue = book.computeLimitSellValue(history.getRequest());
     if (controls.exceedsValueLimit(history, sellValue, /* certainly= */ history.isAccepted())) {
@@ -103,9 +106,10 @@ final class AnswerRules {
     }
     return history.isAccepted()
         ? reasons.isEmpty()
-            && !controls.requiresRejection(history, endNs)
-            && controls.findBands(history, true).stream().noneMatch(rejects)
-        : reasons.contains(reason) || controls.explainsRejection(history);
+            && !controls.requiresRejection(history, endNs, isReduction)
+            && controls.findBands(history, true).stream()
+                .noneMatch(band -> book.tradesOutsideBand(history.getRequest(), band))
+        : reasons.contains(reason) || controls.explainsRejection(history, isReduction);
   }
 
   boolean permitsMatches(Event.Queried queried) {
@@ -146,6 +150,28 @@ final class AnswerRules {
                             null,
                             CancelCause.NONE)))
             .anyMatch(matches::equals);
+  }
+
+  /** The auctions of a record are opening auctions. */
+  private boolean violatesPhase(RequestHistory history, boolean certainly) {
+    Request request = history.getRequest();
+    if (request.action() == Action.CANCEL) {
+      return false;
+    }
+    ModelOrder target =
+        request.action() == Action.REPLACE ? book.findOrder(RequestKey.ofOriginal(request)) : null;
+    if (target != null && target.getOpenQuantity() > 0 && target.isAuctionOnly()) {
+      return true;
+    }
+    if (request.postOnly() && book.needsUncross()) {
+      return true;
+    }
+    return switch (request.timeInForce()) {
+      case DAY -> false;
+      case IOC, FOK -> book.needsUncross();
+      case AT_OPEN -> !controls.isInAuction(history, !certainly);
+      case AT_CLOSE -> true;
+    };
   }
 
   private List<OrderState> selectMatches(Event.Queried queried) {
@@ -192,7 +218,7 @@ final class AnswerRules {
     if (price != null && Prices.toUnits(price) % instrument.tickSize() != 0) {
       reasons.add(Reason.PRICE_OFF_TICK);
     }
-    if (request.postOnly() && book.wouldTrade(request)) {
+    if (request.postOnly() && !book.needsUncross() && book.wouldTrade(request)) {
       reasons.add(Reason.POST_ONLY_WOULD_TRADE);
     }
   }

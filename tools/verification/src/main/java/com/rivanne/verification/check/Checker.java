@@ -46,6 +46,8 @@ public final class Checker {
           ("result " + answer.reason().getStatus().getLabel() + " " + answer.reason().getLabel())
               .strip();
       case Event.Queried query -> query.matches() == null ? "query failed" : "query answered";
+      case Event.ReportReceived received when received.report().auctionFill() ->
+          "report fill auction";
       case Event.ReportReceived received ->
           ("report "
                   + received.report().kind().getLabel()

@@ -26,7 +26,8 @@ final class ControlTimeline {
   record BulkCancel(
       Object source, CancelCause cause, Predicate<Request> scope, long startNs, long endNs) {}
 
-  private record Period(Event.RestrictionChanged set, long liftSentNs, long liftedNs) {
+  /** A restriction, from the first send of its setting to the success of its lifting. */
+  record Period(Event.RestrictionChanged set, long liftSentNs, long liftedNs) {
     boolean isPossible(long startNs, long endNs) {
       return set.sentNs() < endNs && liftedNs > startNs;
     }
@@ -81,6 +82,34 @@ final class ControlTimeline {
         .toList();
   }
 
+  /** As {@link #findBands}, for whether the instrument of {@code history} was in an auction. */
+  boolean isInAuction(RequestHistory history, boolean certainly) {
+    return streamRestrictions(
+            history,
+            streamPeriods(history.getRequest().instrument(), Reason.NOT_ALLOWED_IN_PHASE),
+            certainly)
+        .findAny()
+        .isPresent();
+  }
+
+  /** Streams the periods of one kind of restriction of an instrument, oldest first. */
+  Stream<Period> streamPeriods(String symbol, Reason reason) {
+    return periods.stream()
+        .filter(
+            period ->
+                period.set().restriction().reason() == reason
+                    && period.set().restriction().instrument().equals(symbol));
+  }
+
+  /** Returns whether a day close can have changed the reference price during {@code auction}. */
+  boolean mayCloseDayDuring(Period auction) {
+    return bulkCancels.stream()
+        .anyMatch(
+            cancel ->
+                cancel.cause() == CancelCause.DAY_CLOSED
+                    && auction.isPossible(cancel.startNs(), cancel.endNs()));
+  }
+
   /** As {@link #findBands}, for whether {@code value} exceeds a value limit of the firm. */
   boolean exceedsValueLimit(RequestHistory history, long value, boolean certainly) {
     return value > 0
@@ -105,8 +134,8 @@ final class ControlTimeline {
   }
 
   /** Returns whether the rejection of {@code history} can be due to a restriction. */
-  boolean explainsRejection(RequestHistory history) {
-    return streamPeriods(history)
+  boolean explainsRejection(RequestHistory history, boolean isReduction) {
+    return streamApplicablePeriods(history, isReduction)
         .anyMatch(
             period ->
                 period.set().restriction().reason() == history.getDecision().reason()
@@ -114,8 +143,8 @@ final class ControlTimeline {
   }
 
   /** Returns whether a restriction forbade {@code history} from its send until {@code endNs}. */
-  boolean requiresRejection(RequestHistory history, long endNs) {
-    return streamPeriods(history)
+  boolean requiresRejection(RequestHistory history, long endNs, boolean isReduction) {
+    return streamApplicablePeriods(history, isReduction)
         .anyMatch(
             period ->
                 period.set().restriction().forbidsRequest(history.getRequest())
@@ -141,6 +170,11 @@ final class ControlTimeline {
                     && (request.side() == null || order.side() == request.side()),
             calls.stream().mapToLong(Event.MassCancelled::sentNs).min().orElseThrow(),
             accepted.isEmpty() ? Long.MAX_VALUE : accepted.getFirst().timeNs()));
+  }
+
+  private Stream<Period> streamApplicablePeriods(RequestHistory history, boolean isReduction) {
+    return streamPeriods(history)
+        .filter(period -> !(isReduction && period.set().restriction().concernsInstrument()));
   }
 
   private Stream<Period> streamPeriods(RequestHistory history) {

@@ -6,7 +6,10 @@ import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.TimeInForce;
 import com.rivanne.verification.event.Event;
 import com.rivanne.verification.event.Restriction;
 import java.util.ArrayList;
@@ -33,8 +36,13 @@ final class InstrumentCheck {
           CancelCause.MASS_CANCEL,
           CancelCause.DISCONNECT,
           CancelCause.FIRM_BLOCKED,
-          CancelCause.DAY_CLOSED);
+          CancelCause.DAY_CLOSED,
+          CancelCause.PRICE_BAND);
+  // The causes with which an incoming order can end.
+  private static final Set<CancelCause> OWN_CAUSES =
+      EnumSet.of(CancelCause.UNFILLED, CancelCause.SELF_TRADE, CancelCause.PRICE_BAND);
 
+  private final String symbol;
   private final RecordIndex index;
   private final ControlTimeline controls;
   private final Findings findings;
@@ -53,6 +61,7 @@ final class InstrumentCheck {
 
   InstrumentCheck(
       RecordIndex index, ControlTimeline controls, Instrument instrument, Findings findings) {
+    symbol = instrument.symbol();
     this.controls = controls;
     this.index = index;
     this.findings = findings;
@@ -94,6 +103,10 @@ final class InstrumentCheck {
     if (UNSOLICITED_CAUSES.contains(reports.get(reportIndex).cancelCause())) {
       return replayCancellation(receipts.get(reportIndex++), linearizer);
     }
+    if (reports.get(reportIndex).auctionFill()
+        || reports.get(reportIndex).cancelCause() == CancelCause.UNFILLED) {
+      return replayUncross(receipts.get(reportIndex), linearizer);
+    }
     // The orders that a request cancels to prevent self-trades precede its own first report.
     int ownIndex = reportIndex;
     while (ownIndex < reports.size() - 1
@@ -107,8 +120,7 @@ final class InstrumentCheck {
   private boolean replayCancellation(Event.ReportReceived receipt, Linearizer linearizer) {
     Report report = receipt.report();
     ModelOrder order = book.findOrder(report.orderId());
-    long startNs =
-        order == null ? Long.MAX_VALUE : findCauseStartNs(order.terms, report.cancelCause());
+    long startNs = order == null ? Long.MAX_VALUE : findCauseStartNs(order, report.cancelCause());
     boolean caused = startNs < receipt.timeNs();
     // A cause is recorded once it has a result, which an unfinished record may lack.
     findings.checkThat(
@@ -124,8 +136,79 @@ final class InstrumentCheck {
         () -> "expected " + expected + " but found " + report);
   }
 
+  /** Returns whether the stream continues with exactly the reports of an auction's end. */
+  private boolean replayUncross(Event.ReportReceived receipt, Linearizer linearizer) {
+    ControlTimeline.Period auction =
+        controls
+            .streamPeriods(symbol, Reason.NOT_ALLOWED_IN_PHASE)
+            .filter(
+                period ->
+                    period.liftedNs() > latestStartNs && period.liftSentNs() < receipt.timeNs())
+            .findFirst()
+            .orElse(null);
+    findings.checkThat(
+        Promise.MATCHING,
+        auction != null || !index.isFinished(),
+        () -> receipt + " is the end of no auction");
+    if (auction == null) {
+      return false;
+    }
+    linearizer.appendReadsEndingBefore(auction.liftSentNs());
+    Report first = receipt.report();
+    // The reference after a day close can be the closing price of an earlier recording.
+    long referencePrice =
+        controls.mayCloseDayDuring(auction)
+            ? Prices.toUnits(first.price())
+            : auction.set().restriction().limit();
+    List<Report> expected = book.uncrossOrders(referencePrice, first.epoch());
+    List<Report> actual = takeReports(Math.max(1, expected.size()));
+    return (index.isFinished() || reportIndex <= reports.size())
+        && findings.checkThat(
+            Promise.MATCHING,
+            expected.equals(removeTimes(actual)),
+            () -> "expected " + expected + " but found " + actual + " at the end of " + auction);
+  }
+
+  /** Returns the next reports, which are fewer than {@code count} at the end of the stream. */
+  private List<Report> takeReports(int count) {
+    reportIndex += count;
+    return reports.subList(reportIndex - count, Math.min(reportIndex, reports.size()));
+  }
+
+  /** While an auction starts or ends, the reports show whether it has collected a request. */
+  private boolean isCollected(RequestHistory history) {
+    if (controls.isInAuction(history, true) || book.needsUncross()) {
+      return true;
+    }
+    Request request = history.getRequest();
+    if (request.action() == Action.CANCEL || !controls.isInAuction(history, false)) {
+      return false;
+    }
+    Report first = reports.get(reportIndex);
+    Report next = reports.get(Math.min(reportIndex + 1, reports.size() - 1));
+    boolean wasMatched =
+        first.cancelCause() == CancelCause.SELF_TRADE
+            || (next.kind() == ReportKind.FILL && !next.auctionFill())
+            || (next.orderId() == first.orderId() && OWN_CAUSES.contains(next.cancelCause()));
+    return request.timeInForce() == TimeInForce.AT_OPEN
+        || (request.timeInForce() == TimeInForce.DAY && !wasMatched);
+  }
+
   /** Returns when the earliest possible cause of a cancellation started, or Long.MAX_VALUE. */
-  private long findCauseStartNs(Request order, CancelCause cause) {
+  private long findCauseStartNs(ModelOrder resting, CancelCause cause) {
+    Request order = resting.terms;
+    if (cause == CancelCause.PRICE_BAND) {
+      return controls
+          .streamPeriods(symbol, Reason.PRICE_BAND)
+          .filter(
+              band ->
+                  band.liftedNs() > latestStartNs
+                      && band.set().restriction().forbidsRequest(order)
+                      && book.isBestOrder(resting))
+          .mapToLong(band -> band.set().sentNs())
+          .min()
+          .orElse(Long.MAX_VALUE);
+    }
     if (cause == CancelCause.DISCONNECT) {
       return index.isMonitored(order) ? latestStartNs : Long.MAX_VALUE;
     }
@@ -179,6 +262,18 @@ final class InstrumentCheck {
                 () -> !book.hasRestingOrder(cancel.scope())));
       }
     }
+    controls
+        .streamPeriods(symbol, Reason.NOT_ALLOWED_IN_PHASE)
+        .filter(auction -> auction.liftedNs() != Long.MAX_VALUE)
+        .forEach(
+            auction ->
+                operations.add(
+                    new Operation(
+                        auction,
+                        auction.liftSentNs(),
+                        auction.liftedNs(),
+                        false,
+                        () -> !book.needsUncross())));
     return operations;
   }
 
@@ -225,10 +320,9 @@ final class InstrumentCheck {
     checkEpoch(history, epoch);
     long orderId = history.getDecision().orderId();
     List<Report> expected =
-        book.applyRequest(history.getRequest(), orderId, epoch, selectBand(history));
-    List<Report> actual =
-        reports.subList(reportIndex, Math.min(reportIndex + expected.size(), reports.size()));
-    reportIndex += expected.size();
+        book.applyRequest(
+            history.getRequest(), orderId, epoch, selectBand(history), isCollected(history));
+    List<Report> actual = takeReports(expected.size());
     Report firstOwnReport =
         expected.stream()
             .dropWhile(report -> report.cancelCause() == CancelCause.SELF_TRADE)

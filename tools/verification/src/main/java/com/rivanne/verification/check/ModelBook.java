@@ -11,6 +11,7 @@ import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
+import com.rivanne.verification.check.ModelOrder.Liquidity;
 import com.rivanne.verification.event.Restriction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A naive order book for one instrument, written from docs/matching.md. */
+/** A naive order book for one instrument, written from docs/matching.md and docs/auctions.md. */
 final class ModelBook {
   // Each in priority order.
   private final List<ModelOrder> bids = new ArrayList<>();
@@ -30,7 +31,8 @@ final class ModelBook {
   private final Map<RequestKey, ModelOrder> ordersByKey = new HashMap<>();
   private final Map<Long, ModelOrder> ordersById = new HashMap<>();
   private long nextFillSequence;
-  // The band of the request that is being applied.
+  // The phase and the band of the request that is being applied.
+  private boolean collecting;
   private @Nullable Restriction band;
 
   ModelBook(long firstFillSequence) {
@@ -78,11 +80,67 @@ final class ModelBook {
         : Prices.toUnits(reachable.getFirst().getPrice()) * terms.quantity();
   }
 
-  boolean violatesBand(Request request, Restriction restriction) {
+  /** Returns whether a limit order reaches a resting order that the band should have cancelled. */
+  boolean tradesOutsideBand(Request request, Restriction restriction) {
     return request.price() != null
-        && (restriction.forbidsRequest(request)
-            || streamCrossedOrders(request)
-                .anyMatch(resting -> restriction.compareToBand(resting.getPrice()) != 0));
+        && streamCrossedOrders(request)
+            .anyMatch(resting -> restriction.compareToBand(resting.getPrice()) != 0);
+  }
+
+  /** Returns whether a replace keeps a day limit order's price and does not raise its quantity. */
+  boolean isReduction(Request request) {
+    ModelOrder order =
+        request.action() == Action.REPLACE ? findOrder(RequestKey.ofOriginal(request)) : null;
+    return order != null
+        && order.getOpenQuantity() > 0
+        && order.terms.clientOrderId().equals(request.originalClientOrderId())
+        && !order.isAuctionOnly()
+        && order.terms.side() == request.side()
+        && order.getPrice().compareTo(request.price()) == 0
+        && request.quantity() <= order.terms.quantity();
+  }
+
+  boolean isBestOrder(ModelOrder order) {
+    return getQueue(order.terms.side()).indexOf(order) == 0;
+  }
+
+  /** Returns whether the book is crossed or has an order that can rest only in an auction. */
+  boolean needsUncross() {
+    return Stream.concat(bids.stream(), asks.stream()).anyMatch(ModelOrder::isAuctionOnly)
+        || (!bids.isEmpty() && wouldTrade(bids.getFirst().terms));
+  }
+
+  /** Ends an auction, and returns its reports. */
+  List<Report> uncrossOrders(long referencePrice, long epoch) {
+    ExpectedAuction auction = new ExpectedAuction();
+    Stream.concat(bids.stream(), asks.stream())
+        .forEach(
+            order ->
+                auction.addOrder(
+                    order.terms.side(), Prices.toUnits(order.getPrice()), order.getOpenQuantity()));
+    ExpectedAuction.PriceInterval interval = auction.findPriceInterval();
+    long price = interval == null ? Prices.NONE : interval.findNearestPrice(referencePrice);
+    List<Report> reports = new ArrayList<>();
+    for (long volume = interval == null ? 0 : auction.computeVolume(price);
+        volume > 0;
+        nextFillSequence++) {
+      long quantity =
+          Math.min(bids.getFirst().getOpenQuantity(), asks.getFirst().getOpenQuantity());
+      for (List<ModelOrder> queue : List.of(bids, asks)) {
+        reports.add(
+            queue
+                .getFirst()
+                .applyFill(
+                    epoch, Prices.toDecimal(price), quantity, nextFillSequence, Liquidity.AUCTION));
+        queue.removeIf(order -> order.getOpenQuantity() == 0);
+      }
+      volume -= quantity;
+    }
+    for (ModelOrder order :
+        Stream.concat(bids.stream(), asks.stream()).filter(ModelOrder::isAuctionOnly).toList()) {
+      reports.add(cancelOrder(order, epoch, CancelCause.UNFILLED));
+    }
+    return reports;
   }
 
   /** Returns whether a fill-or-kill order could be filled if no band were in force. */
@@ -93,7 +151,12 @@ final class ModelBook {
 
   /** Applies a request that no rule rejects, and returns its reports. */
   List<Report> applyRequest(
-      Request request, long newOrderId, long epoch, @Nullable Restriction bandInForce) {
+      Request request,
+      long newOrderId,
+      long epoch,
+      @Nullable Restriction bandInForce,
+      boolean inAuction) {
+    collecting = inAuction;
     band = bandInForce;
     ModelOrder order =
         request.action() == Action.NEW
@@ -125,8 +188,13 @@ final class ModelBook {
   private List<Report> enterOrder(ModelOrder order, ReportKind kind, long epoch) {
     Request terms = order.terms;
     List<Report> reports = new ArrayList<>(List.of(order.reportTerms(kind, epoch)));
+    if (collecting) {
+      if (order.getOpenQuantity() > 0) {
+        insertOrder(order);
+      }
+      return reports;
+    }
     SelfTradePrevention mode = terms.selfTradePrevention();
-
     if (isKilled(terms, streamCrossedOrders(terms))) {
       reports.add(order.cancelRemainder(epoch, CancelCause.UNFILLED));
     } else if (isKilled(terms, streamTradableOrders(terms))) {
@@ -148,8 +216,11 @@ final class ModelBook {
         continue;
       }
       long quantity = Math.min(order.getOpenQuantity(), resting.getOpenQuantity());
-      reports.add(resting.applyFill(epoch, resting.getPrice(), quantity, nextFillSequence, false));
-      reports.add(order.applyFill(epoch, resting.getPrice(), quantity, nextFillSequence, true));
+      reports.add(
+          resting.applyFill(epoch, resting.getPrice(), quantity, nextFillSequence, Liquidity.NONE));
+      reports.add(
+          order.applyFill(
+              epoch, resting.getPrice(), quantity, nextFillSequence, Liquidity.AGGRESSOR));
       nextFillSequence++;
       if (resting.getOpenQuantity() == 0) {
         oppositeQueue.removeFirst();
@@ -190,7 +261,13 @@ final class ModelBook {
 
   private void insertOrder(ModelOrder order) {
     List<ModelOrder> queue = getQueue(order.terms.side());
-    long index = queue.stream().takeWhile(other -> isAtOrBetter(other, order.getPrice())).count();
+    long index =
+        queue.stream()
+            .takeWhile(
+                other ->
+                    other.terms.price() == null
+                        || (order.terms.price() != null && isAtOrBetter(other, order.getPrice())))
+            .count();
     queue.add((int) index, order);
   }
 

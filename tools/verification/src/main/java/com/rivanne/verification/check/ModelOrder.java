@@ -5,9 +5,11 @@ import com.rivanne.client.Report;
 import com.rivanne.client.Request;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderStatus;
+import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.TimeInForce;
 import java.math.BigDecimal;
 import java.util.Objects;
 
@@ -21,6 +23,13 @@ final class ModelOrder {
   OrderStatus status = OrderStatus.LIVE;
   private CancelCause cancelCause = CancelCause.NONE;
 
+  /** The order's part in a fill. A passive order has none. */
+  enum Liquidity {
+    NONE,
+    AGGRESSOR,
+    AUCTION
+  }
+
   ModelOrder(long orderId, Request terms) {
     this.orderId = orderId;
     this.terms = terms;
@@ -30,6 +39,11 @@ final class ModelOrder {
   BigDecimal getPrice() {
     return Objects.requireNonNullElse(terms.price(), BigDecimal.ZERO)
         .setScale(Prices.DECIMAL_PLACES);
+  }
+
+  /** Returns whether the order can rest only in an auction. */
+  boolean isAuctionOnly() {
+    return terms.type() != OrderType.LIMIT || terms.timeInForce() != TimeInForce.DAY;
   }
 
   long getOpenQuantity() {
@@ -53,23 +67,24 @@ final class ModelOrder {
   }
 
   Report reportTerms(ReportKind kind, long epoch) {
-    return createReport(kind, epoch, getPrice(), terms.quantity(), 0, false);
+    return createReport(kind, epoch, getPrice(), terms.quantity(), 0, Liquidity.NONE);
   }
 
   Report cancelRemainder(long epoch, CancelCause cause) {
     cancelCause = cause;
     long removedQuantity = getOpenQuantity();
     status = OrderStatus.CANCELLED;
-    return createReport(ReportKind.CANCELLED, epoch, getPrice(), removedQuantity, 0, false);
+    return createReport(
+        ReportKind.CANCELLED, epoch, getPrice(), removedQuantity, 0, Liquidity.NONE);
   }
 
   Report applyFill(
-      long epoch, BigDecimal price, long quantity, long fillSequence, boolean aggressor) {
+      long epoch, BigDecimal price, long quantity, long fillSequence, Liquidity liquidity) {
     filledQuantity += quantity;
     if (getOpenQuantity() == 0) {
       status = OrderStatus.FILLED;
     }
-    return createReport(ReportKind.FILL, epoch, price, quantity, fillSequence, aggressor);
+    return createReport(ReportKind.FILL, epoch, price, quantity, fillSequence, liquidity);
   }
 
   private Report createReport(
@@ -78,7 +93,7 @@ final class ModelOrder {
       BigDecimal price,
       long quantity,
       long fillSequence,
-      boolean aggressor) {
+      Liquidity liquidity) {
     return new Report(
         kind,
         epoch,
@@ -91,8 +106,9 @@ final class ModelOrder {
         quantity,
         getOpenQuantity(),
         fillSequence,
-        aggressor,
+        liquidity == Liquidity.AGGRESSOR,
         cancelCause,
-        null);
+        null,
+        liquidity == Liquidity.AUCTION);
   }
 }

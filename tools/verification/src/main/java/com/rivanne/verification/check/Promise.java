@@ -6,7 +6,10 @@ public enum Promise {
   DURABILITY,
   /** P1: a retry repeats the first final result, and an ID is used once. */
   IDEMPOTENCE,
-  /** P2: fills follow price-time priority and never exceed an order's quantity. */
+  /**
+   * P2: fills follow price-time priority and the rules of auctions, and never exceed an order's
+   * quantity.
+   */
   MATCHING,
   /** P2, P3: all readers get the same events in the same order, without gap or repeat. */
   STREAMS,

@@ -5,16 +5,30 @@ import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TimeInForce;
 import java.math.BigDecimal;
 
 /**
- * A halt of {@code instrument}, its price band around {@code limit}, a block of {@code firm}, or a
- * {@code limit} on that firm's order quantity, value or rate.
+ * A halt or a closure of {@code instrument}, its opening auction with the reference price {@code
+ * limit}, its price band around {@code limit}, a block of {@code firm}, or a {@code limit} on that
+ * firm's order quantity, value or rate.
  *
  * @param reason the result that it causes, which tells them apart
  */
 public record Restriction(Reason reason, String instrument, int firm, long limit) {
   public static final int BAND_BASIS_POINTS = 20;
+
+  public boolean startsAuction() {
+    return reason == Reason.NOT_ALLOWED_IN_PHASE;
+  }
+
+  /** Returns whether this concerns an instrument, and so lets a replace reduce a quantity. */
+  public boolean concernsInstrument() {
+    return startsAuction()
+        || reason == Reason.INSTRUMENT_HALTED
+        || reason == Reason.MARKET_CLOSED
+        || reason == Reason.PRICE_BAND;
+  }
 
   /** Returns 1 if {@code price} is above this band, -1 if it is below, and otherwise 0. */
   public int compareToBand(BigDecimal price) {
@@ -28,8 +42,11 @@ public record Restriction(Reason reason, String instrument, int firm, long limit
           && request.price() != null
           && compareToBand(request.price()) == (request.side() == Side.BUY ? 1 : -1);
     }
-    if (reason == Reason.INSTRUMENT_HALTED) {
-      return request.instrument().equals(instrument);
+    if (concernsInstrument()) {
+      boolean isImmediate =
+          request.timeInForce() == TimeInForce.IOC || request.timeInForce() == TimeInForce.FOK;
+      return request.instrument().equals(instrument)
+          && (!startsAuction() || isImmediate || request.postOnly());
     }
     return request.firm() == firm
         && switch (reason) {

@@ -62,6 +62,9 @@ final class RequestGenerator {
             List.of(
                 Reason.INSTRUMENT_HALTED,
                 Reason.PRICE_BAND,
+                Reason.MARKET_CLOSED,
+                Reason.NOT_ALLOWED_IN_PHASE,
+                Reason.NOT_ALLOWED_IN_PHASE,
                 Reason.FIRM_BLOCKED,
                 Reason.FIRM_QUANTITY_LIMIT,
                 Reason.FIRM_VALUE_LIMIT,
@@ -72,7 +75,7 @@ final class RequestGenerator {
           // The drawn price can be 0, and a limit of 0 would lift the control.
           case FIRM_VALUE_LIMIT ->
               Math.max(1, Prices.toUnits(drawPrice(symbol, Side.BUY)) * MAX_QUANTITY / 2);
-          case PRICE_BAND ->
+          case PRICE_BAND, NOT_ALLOWED_IN_PHASE ->
               MID_PRICE_TICKS * Objects.requireNonNull(instrumentsBySymbol.get(symbol)).tickSize();
           case RATE_LIMITED -> MAX_ORDER_RATE;
           default -> MAX_QUANTITY / 2;
@@ -90,7 +93,8 @@ final class RequestGenerator {
     if (context.drawChance(0.08)) {
       return Request.createMarketOrder(firm, createId(firm), symbol, side, drawQuantity())
           .withTimeInForce(
-              context.drawElement(List.of(TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK)));
+              context.drawElement(
+                  List.of(TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK, TimeInForce.AT_OPEN)));
     }
     Request order =
         Request.createLimitOrder(
@@ -99,6 +103,7 @@ final class RequestGenerator {
       case 0 -> order.withTimeInForce(TimeInForce.IOC);
       case 1 -> order.withTimeInForce(TimeInForce.FOK);
       case 2 -> order.withPostOnly(true);
+      case 3 -> context.drawChance(0.5) ? order.withTimeInForce(TimeInForce.AT_OPEN) : order;
       default -> order;
     };
   }

@@ -189,6 +189,36 @@ final class RecordBuilder {
     }
   }
 
+  /** Reports the complete fill of both orders in an auction. */
+  void reportAuctionFill(Request buy, Request sell, int price, long fillSequence) {
+    for (Request order : List.of(buy, sell)) {
+      addReport(
+          new Report(
+              ReportKind.FILL,
+              epoch,
+              order.firm(),
+              SYMBOL,
+              order.firm(),
+              order.clientOrderId(),
+              order.side(),
+              Prices.toDecimal(price * Prices.UNITS_PER_WHOLE),
+              QUANTITY,
+              0,
+              fillSequence,
+              false,
+              CancelCause.NONE,
+              reportTime,
+              true));
+    }
+  }
+
+  /** Records the lifting of {@code restriction}, during which {@code effects} runs. */
+  void liftRestriction(Restriction restriction, Runnable effects) {
+    long sentNs = ++timeNs;
+    effects.run();
+    addEvent(now -> new Event.RestrictionChanged(now, sentNs, restriction, false));
+  }
+
   void netFill(Request resting, Request aggressor, long quantity) {
     for (Request order : List.of(resting, aggressor)) {
       var position = BigDecimal.valueOf(order.side() == Side.BUY ? quantity : -quantity);
