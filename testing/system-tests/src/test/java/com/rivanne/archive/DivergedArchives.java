@@ -23,7 +23,7 @@ public final class DivergedArchives {
             manifest.firmCount(),
             manifest.instruments(),
             manifest.shards().stream().map(DivergedArchives::createEmptyExtent).toList(),
-            manifest.ledgerState())
+            manifest.ledgerState(), manifest.closingPrices())
         .writeFile(directory);
     ChecksumFile.writeFile(directory);
   }

@@ -1,6 +1,7 @@
 package com.rivanne.archive;
 
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.history.HistoryResponse;
 import com.rivanne.cluster.history.ShardHead;
@@ -17,6 +18,7 @@ import java.util.UUID;
  * What an archive holds.
  *
  * @param ledgerState the result of {@link LedgerCopy#finishFiles}
+ * @param closingPrices empty for a day that closed before cluster version 5
  */
 record ArchiveManifest(
     UUID clusterId,
@@ -25,7 +27,8 @@ record ArchiveManifest(
     int firmCount,
     List<InstrumentConfig> instruments,
     List<ShardExtent> shards,
-    byte[] ledgerState) {
+    byte[] ledgerState,
+    List<InstrumentClose> closingPrices) {
   static final String FILE_NAME = "manifest";
   static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
   private static final FileFormat FORMAT = new FileFormat("RVAR", 1);
@@ -59,12 +62,21 @@ record ArchiveManifest(
         reader.readVarInt(),
         ListCodec.readList(reader, InstrumentConfig::readFrom),
         ListCodec.readList(reader, ShardExtent::readFrom),
-        reader.readByteArray());
+        reader.readByteArray(),
+        // The manifests of earlier releases end here.
+        reader.hasRemaining() ? ListCodec.readList(reader, InstrumentClose::readFrom) : List.of());
   }
 
   ArchiveManifest withListing(int newFirmCount, List<InstrumentConfig> newInstruments) {
     return new ArchiveManifest(
-        clusterId, previousDay, day, newFirmCount, newInstruments, shards, ledgerState);
+        clusterId,
+        previousDay,
+        day,
+        newFirmCount,
+        newInstruments,
+        shards,
+        ledgerState,
+        closingPrices);
   }
 
   void writeFile(Directory directory) {
@@ -76,6 +88,7 @@ record ArchiveManifest(
     ListCodec.writeList(writer, instruments, InstrumentConfig::writeTo);
     ListCodec.writeList(writer, shards, ShardExtent::writeTo);
     writer.writeByteArray(ledgerState);
+    ListCodec.writeList(writer, closingPrices, InstrumentClose::writeTo);
     if (directory.hasFile(TEMPORARY_FILE_NAME)) {
       directory.deleteFile(TEMPORARY_FILE_NAME);
     }

@@ -1,6 +1,7 @@
 package com.rivanne.archive;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.history.BlocksPage;
 import com.rivanne.cluster.history.ShardHead;
@@ -44,6 +45,10 @@ final class ArchiveWriter {
 
   /** Completes once all files and the directory are synced. */
   CompletableFuture<Void> writeArchive() {
+    return cluster.readClosingPrices(day.day()).thenComposeAsync(this::writeFiles, executor);
+  }
+
+  private CompletableFuture<Void> writeFiles(List<InstrumentClose> closingPrices) {
     var shards =
         IntStream.range(0, cluster.getShardCount())
             .mapToObj(cluster::getShard)
@@ -61,7 +66,8 @@ final class ArchiveWriter {
                       cluster.getFirmCount(),
                       cluster.getInstruments(),
                       extents,
-                      ledgerState)
+                      ledgerState,
+                      closingPrices)
                   .writeFile(directory);
               ChecksumFile.writeFile(directory);
             },

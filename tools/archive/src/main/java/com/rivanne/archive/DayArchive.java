@@ -3,6 +3,7 @@ package com.rivanne.archive;
 import com.rivanne.audit.AuditReport;
 import com.rivanne.audit.DayAudit;
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.ledger.BalancesPage;
 import com.rivanne.cluster.ledger.BalancesRequest;
@@ -140,6 +141,14 @@ public final class DayArchive implements HistorySource, LedgerReader {
   public CompletableFuture<Optional<EpochRange>> readDayRange(int day) {
     return readSettledRange()
         .thenApply(range -> Optional.of(range).filter(_ -> day == getDay().day()));
+  }
+
+  @Override
+  public CompletableFuture<List<InstrumentClose>> readClosingPrices(int day) {
+    return day == getDay().day()
+        ? CompletableFuture.completedFuture(manifest.closingPrices())
+        : CompletableFuture.failedFuture(
+            new OperatorException("the archive holds day " + getDay().day() + ", not day " + day));
   }
 
   @Override

@@ -71,7 +71,7 @@ public final class Audit {
     var range =
         new RangeAudit(
             source, archivedDay, ledgerHead.settledEpoch(), ledgerHead.hash(), results, executor);
-    List<CompletableFuture<ShardAudit>> shards = range.openShards();
+    List<CompletableFuture<ShardAudit>> shards = range.openShards(_ -> {});
     List<CompletableFuture<Void>> checks = new ArrayList<>();
     checks.add(range.recomputeEpochs(shards, parallelism, _ -> {}));
     CompletableFuture<IntFunction<List<Integer>>> placement =

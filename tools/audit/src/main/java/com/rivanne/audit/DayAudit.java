@@ -11,7 +11,7 @@ import org.agrona.collections.Long2LongCounterMap;
 /**
  * The audit of one archived day, which needs no cluster. Besides recomputing every epoch, it checks
  * that each firm's opening balances plus its nets equal its closing balances, and that the archive
- * lists every firm and instrument in them.
+ * lists every firm and instrument in them, and that the closing prices agree with the fills.
  */
 public final class DayAudit {
   private final HistorySource source;
@@ -41,11 +41,17 @@ public final class DayAudit {
     DayAudit audit = new DayAudit(source, executor);
     var range =
         new RangeAudit(source, previousDay, day.closeEpoch(), day.hash(), audit.results, executor);
-    return range
-        .recomputeEpochs(
-            range.openShards(),
-            parallelism,
-            epoch -> epoch.rowChunks().forEach(rows -> audit.addRows(rows, 1)))
+    return source
+        .readClosingPrices(day.day())
+        .thenApply(closes -> new ClosingPriceAudit(source.getInstruments(), closes))
+        .thenCompose(
+            prices ->
+                range
+                    .recomputeEpochs(
+                        range.openShards(prices::addFill),
+                        parallelism,
+                        epoch -> epoch.rowChunks().forEach(rows -> audit.addRows(rows, 1)))
+                    .thenRun(() -> prices.reportDifferences(audit.results)))
         .thenCompose(_ -> audit.addBalances(previousDay.closeEpoch(), 1))
         .thenCompose(_ -> audit.addBalances(day.closeEpoch(), -1))
         .thenApply(_ -> audit.createReport());

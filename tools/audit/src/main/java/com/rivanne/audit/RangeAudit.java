@@ -2,6 +2,7 @@ package com.rivanne.audit;
 
 import com.rivanne.cluster.EpochHash;
 import com.rivanne.cluster.day.ClosedDay;
+import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.history.FillSelection;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.read.FillCursor;
@@ -47,10 +48,11 @@ final class RangeAudit {
     results.setEpochs(previousDay.closeEpoch() + 1, lastEpoch);
   }
 
-  List<CompletableFuture<ShardAudit>> openShards() {
+  /** {@code fillListener} gets each fill of a listed instrument, in the order of its shard. */
+  List<CompletableFuture<ShardAudit>> openShards(Consumer<Fill> fillListener) {
     return IntStream.range(0, source.getShardCount())
         .mapToObj(source::getShard)
-        .map(this::openShard)
+        .map(shard -> openShard(shard, fillListener))
         .toList();
   }
 
@@ -82,7 +84,7 @@ final class RangeAudit {
     return readVerifiedEpochs(replica, replicaName, _ -> CompletableFuture.completedFuture(null));
   }
 
-  private CompletableFuture<ShardAudit> openShard(ShardReader shard) {
+  private CompletableFuture<ShardAudit> openShard(ShardReader shard, Consumer<Fill> fillListener) {
     return shard
         .findEpochStart(previousDay.closeEpoch() + 1)
         .thenCombine(
@@ -94,7 +96,13 @@ final class RangeAudit {
               FillCursor cursor = new FillCursor(shard, ALL_FILLS, executor);
               cursor.setBounds(start, head);
               return new ShardAudit(
-                  shard.getShard(), source.getInstruments(), cursor, start, head, results);
+                  shard.getShard(),
+                  source.getInstruments(),
+                  cursor,
+                  start,
+                  head,
+                  results,
+                  fillListener);
             });
   }
 

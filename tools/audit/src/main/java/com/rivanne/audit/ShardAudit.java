@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Reads one shard's fills once, checks that they have no gaps, and groups them by epoch. One
@@ -20,6 +21,7 @@ final class ShardAudit {
   private final ShardHead start;
   private final ShardHead head;
   private final AuditResults results;
+  private final Consumer<Fill> fillListener;
   private final long[] lastSequenceByInstrument;
   private long lastFillNumber;
   private long lastEpoch;
@@ -31,7 +33,9 @@ final class ShardAudit {
       FillCursor cursor,
       ShardHead start,
       ShardHead head,
-      AuditResults results) {
+      AuditResults results,
+      Consumer<Fill> fillListener) {
+    this.fillListener = fillListener;
     this.shard = shard;
     this.instruments = instruments;
     this.start = start;
@@ -135,6 +139,7 @@ final class ShardAudit {
                   fill.getFillSequence(), instruments.get(instrumentId).symbol(), lastSequence));
     }
     lastSequenceByInstrument[instrumentId] = fill.getFillSequence();
+    fillListener.accept(fill);
   }
 
   private void addDifference(String description) {

@@ -1,11 +1,15 @@
 package com.rivanne.operator.read;
 
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.operator.AsyncLoop;
+import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.ControlClient;
 import com.rivanne.operator.control.VenueControls;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +90,45 @@ public final class ClusterHistory implements HistorySource {
                 new EpochRange(
                     response.calendar().getLastArchivedDay().closeEpoch() + 1,
                     response.head().settledEpoch()));
+  }
+
+  /**
+   * Reads the calendar last, because a shard has no prices of a day that was archived meanwhile.
+   */
+  @Override
+  public CompletableFuture<List<InstrumentClose>> readClosingPrices(int day) {
+    return requireRetainedClose(day)
+        .thenCompose(
+            _ ->
+                AsyncLoop.collectAll(
+                    IntStream.range(0, getShardCount())
+                        .mapToObj(
+                            shard ->
+                                new ControlClient(session, shard, timeout).readClosingPrices(day))
+                        .toList()))
+        .thenCompose(
+            answers ->
+                requireRetainedClose(day)
+                    .thenApply(
+                        _ ->
+                            answers.stream()
+                                .flatMap(answer -> answer.closes().stream())
+                                .sorted(Comparator.comparingInt(InstrumentClose::instrumentId))
+                                .toList()));
+  }
+
+  private CompletableFuture<Void> requireRetainedClose(int day) {
+    return ledger
+        .readCalendar()
+        .thenAccept(
+            response -> {
+              if (day < 1 || day >= response.calendar().getOpenDay()) {
+                throw new OperatorException("day " + day + " is not closed");
+              }
+              if (day <= response.calendar().schedule().archivedDay()) {
+                throw new OperatorException("day " + day + " is archived; read it with --archive");
+              }
+            });
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.rivanne.operator.read;
 
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.cluster.history.FillSelection;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.operator.OperatorException;
@@ -40,6 +41,9 @@ public interface HistorySource {
 
   /** Returns the settled epochs of {@code day}, unless the source knows no such day. */
   CompletableFuture<Optional<EpochRange>> readDayRange(int day);
+
+  /** Returns the closing prices of {@code day}, or fails if the source does not hold it closed. */
+  CompletableFuture<List<InstrumentClose>> readClosingPrices(int day);
 
   /** Returns {@code CASH} or the symbol of an instrument. */
   default String getAssetName(int asset) {

@@ -3,6 +3,7 @@ package com.rivanne.cli.day;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.ReadTimeoutOption;
+import com.rivanne.cli.history.ClosingPricesCommand;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.console.ExitCode;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Mixin;
       CloseDayCommand.class,
       ClosingPricesCommand.class,
       ArchiveDaysCommand.class,
+      ClosingPricesCommand.class,
       VerifyArchiveCommand.class,
       RepairArchiveCommand.class
     })

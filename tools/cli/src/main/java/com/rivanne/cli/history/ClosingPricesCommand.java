@@ -1,0 +1,45 @@
+package com.rivanne.cli.history;
+
+import com.rivanne.cli.common.ClusterCommand;
+import com.rivanne.cli.common.FormatOption;
+import com.rivanne.cluster.control.InstrumentClose;
+import com.rivanne.console.ExitCode;
+import com.rivanne.console.output.RowWriter;
+import com.rivanne.protocol.Prices;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code rivanne day prices}. */
+@Command(name = "prices", description = "Print the closing prices of a closed or archived day.")
+public final class ClosingPricesCommand extends ClusterCommand {
+  @Parameters(paramLabel = "DAY", description = "The trading day.")
+  int day;
+
+  @Mixin FormatOption format = new FormatOption();
+  @Mixin SourceOptions sourceOptions = new SourceOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    EpochRangeOptions range = new EpochRangeOptions();
+    range.day = day;
+    sourceOptions.runTask(
+        getClusterDirectory(),
+        range,
+        (source, _) -> {
+          List<InstrumentClose> closes = source.readClosingPrices(day).join();
+          try (RowWriter rows =
+              format.getFormat().openRowWriter(getOut(), "instrument", "price", "source")) {
+            for (InstrumentClose row : closes) {
+              rows.writeRow(
+                  source.getAssetName(row.instrumentId()),
+                  Prices.toDecimal(row.close().price()),
+                  row.close().source().getLabel());
+            }
+          }
+        });
+    return ExitCode.SUCCESS;
+  }
+}
