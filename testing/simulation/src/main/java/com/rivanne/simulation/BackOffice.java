@@ -112,7 +112,7 @@ final class BackOffice {
         reference.reports().stream()
             .filter(
                 fill ->
-                    fill.aggressor()
+                    fill.isPrimaryFill()
                         && fill.epoch() >= range.firstEpoch()
                         && fill.epoch() <= range.lastEpoch())
             .count();

@@ -50,6 +50,10 @@ final class MarketReaders {
 
   void checkTrades(List<Report> reports) {
     checker.checkTrades(reports, clients.getFirst().getReferenceData());
+    if (checker.getIndicationCount() > 0) {
+      run.coverage().addCount("indicative prices", checker.getIndicationCount());
+    }
+    checker.checkIndications(reports, clients.getFirst().getReferenceData());
     clients.forEach(
         client -> run.coverage().addCount("book snapshots", client.reader.getSnapshotCount()));
   }

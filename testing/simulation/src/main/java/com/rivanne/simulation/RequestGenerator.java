@@ -90,7 +90,10 @@ final class RequestGenerator {
         Action.NEW,
         "",
         side,
-        choices.pickOne(TIMES_IN_FORCE),
+        choices.pickOne(
+            choices.drawPercent(10)
+                ? List.of(TimeInForce.AT_OPEN, TimeInForce.AT_CLOSE)
+                : TIMES_IN_FORCE),
         choices.drawPercent(5),
         drawSelfTradePrevention(),
         price,
@@ -126,7 +129,7 @@ final class RequestGenerator {
         TimeInForce.DAY,
         false,
         drawSelfTradePrevention(),
-        drawPrice(),
+        original.price() != Prices.NONE && choices.drawPercent(30) ? original.price() : drawPrice(),
         drawQuantity());
   }
 

@@ -19,7 +19,10 @@ import com.rivanne.simulation.history.Restriction;
 import com.rivanne.simulation.history.Restriction.Period;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
@@ -27,7 +30,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * Sets and lifts one control after another through the faults of a run, while two more operators
- * race to add firms and instruments. Each repeats a command until it succeeds.
+ * race to add firms and instruments, and an {@link AuctionOperator} runs auctions. Each repeats a
+ * command until it succeeds.
  */
 final class SimulatedOperator {
   /** Each comes with one more firm. */
@@ -37,6 +41,9 @@ final class SimulatedOperator {
   private final SimulatedCluster cluster;
   private final Choices choices;
   private final VenueControls venue;
+  // The checks of a halt or a band exclude auctions, which lift the one and move the other.
+  private final Set<Integer> reservedInstrumentIds = new HashSet<>();
+  private final AuctionOperator auctions;
   private int activeTaskCount;
   private boolean stopped;
 
@@ -54,6 +61,14 @@ final class SimulatedOperator {
         ShardCommand lifter) {
       this(reason, scope, setter, lifter, _ -> true, 0);
     }
+
+    List<Integer> listInstrumentIds() {
+      return switch (setter) {
+        case SetHalted halt -> halt.instrumentIds();
+        case SetBand band -> band.instrumentIds();
+        default -> List.of();
+      };
+    }
   }
 
   SimulatedOperator(RunContext run, SimulatedCluster cluster) {
@@ -63,6 +78,7 @@ final class SimulatedOperator {
     var session =
         new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
     venue = new VenueControls(session, choices.drawDuration(400, 4000));
+    auctions = new AuctionOperator(run, cluster, reservedInstrumentIds);
   }
 
   void start() {
@@ -73,15 +89,17 @@ final class SimulatedOperator {
       run.schedule(listingDelay, () -> addFirmAndInstrument(initial, symbol));
     }
     scheduleControl();
+    auctions.scheduleEpisode();
   }
 
   /** Starts no further control. */
   void stop() {
     stopped = true;
+    auctions.stop();
   }
 
   boolean isIdle() {
-    return activeTaskCount == 0;
+    return activeTaskCount == 0 && auctions.isIdle();
   }
 
   private void addFirmAndInstrument(ClusterConfig initial, String symbol) {
@@ -105,8 +123,13 @@ final class SimulatedOperator {
     run.schedule(
         choices.drawDuration(10, 2000),
         () -> {
-          if (!stopped) {
-            setControl(drawControl());
+          Control control = drawControl();
+          if (!stopped
+              && Collections.disjoint(reservedInstrumentIds, control.listInstrumentIds())) {
+            reservedInstrumentIds.addAll(control.listInstrumentIds());
+            setControl(control);
+          } else if (!stopped) {
+            scheduleControl();
           }
         });
   }
@@ -209,6 +232,7 @@ final class SimulatedOperator {
                       control.maxValue(),
                       possible,
                       certain));
+          control.listInstrumentIds().forEach(reservedInstrumentIds::remove);
           activeTaskCount--;
           scheduleControl();
         });

@@ -155,6 +155,12 @@ public final class Simulation {
     reference.reports().stream()
         .filter(report -> report.kind() == ReportKind.CANCELLED)
         .forEach(report -> run.coverage().countEvent("cancelled " + report.cancelCause()));
+    reference.reports().stream()
+        .filter(Report::auctionFill)
+        .forEach(_ -> run.coverage().countEvent("auction fill reports"));
+    run.history()
+        .getAuctionEpisodes()
+        .forEach(episode -> run.coverage().countEvent("auction episode " + episode.type()));
     run.coverage().addCount("nets", reference.nets().size());
     run.coverage().addCount("simulated milliseconds", Duration.ofNanos(run.getTimeNs()).toMillis());
     long fingerprint =

@@ -3,14 +3,17 @@ package com.rivanne.simulation.check;
 import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.client.PriceLevel;
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
 import com.rivanne.simulation.history.Report;
+import com.rivanne.verification.check.ExpectedAuction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Rebuilds the books from the reports, and checks quantities and price-time priority (P2). */
@@ -31,7 +34,12 @@ final class BookChecker {
 
     /** Returns by how much this order's limit is more aggressive than {@code otherPrice}. */
     long getPriceImprovementOver(long otherPrice) {
-      return side == Side.BUY ? price - otherPrice : otherPrice - price;
+      return side == Side.BUY ? getLimitPrice() - otherPrice : otherPrice - getLimitPrice();
+    }
+
+    /** A market order has a limit beyond every price. */
+    long getLimitPrice() {
+      return price == Prices.NONE && side == Side.BUY ? Limits.MAX_PRICE + 1 : price;
     }
   }
 
@@ -66,7 +74,15 @@ final class BookChecker {
     return levels;
   }
 
-  private void applyReport(Report report) {
+  ExpectedAuction createAuction(int instrumentId) {
+    ExpectedAuction auction = new ExpectedAuction();
+    for (Order order : Objects.requireNonNull(bookByInstrument.get(instrumentId)).orders()) {
+      auction.addOrder(order.side, order.price, order.quantity - order.filledQuantity);
+    }
+    return auction;
+  }
+
+  void applyReport(Report report) {
     Book book =
         bookByInstrument.computeIfAbsent(
             report.instrumentId(), _ -> new Book(new ArrayList<>(), new ArrayList<>()));
@@ -115,10 +131,14 @@ final class BookChecker {
           fill);
     }
     fills.add(fill);
-    if (fill.aggressor()) {
+    if (fill.aggressor() || fill.auctionFill()) {
       checkRule(
-          order.price == Prices.NONE || order.getPriceImprovementOver(fill.price()) >= 0,
+          order.getPriceImprovementOver(fill.price()) >= 0,
           "an order trades within its limit",
+          fill);
+      checkRule(
+          fill.aggressor() || hasPriority(book, order),
+          "an auction fills the best order first",
           fill);
     } else {
       checkRule(
@@ -130,7 +150,10 @@ final class BookChecker {
 
   private static boolean areCounterparts(Report first, Report second) {
     return first.side() != second.side()
-        && first.aggressor() != second.aggressor()
+        && first.auctionFill() == second.auctionFill()
+        && (first.auctionFill()
+            ? !first.aggressor() && !second.aggressor()
+            : first.aggressor() != second.aggressor())
         && first.price() == second.price()
         && first.quantity() == second.quantity()
         && first.epoch() == second.epoch();
@@ -141,7 +164,8 @@ final class BookChecker {
         book.orders().stream()
             .filter(
                 other ->
-                    other.side == order.side && other.getPriceImprovementOver(order.price) >= 0)
+                    other.side == order.side
+                        && other.getPriceImprovementOver(order.getLimitPrice()) >= 0)
             .toList();
     return competingOrders.getFirst().id == order.id
         && competingOrders.stream().allMatch(competitor -> competitor.price == order.price);

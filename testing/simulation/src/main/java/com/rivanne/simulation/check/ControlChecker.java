@@ -3,7 +3,6 @@ package com.rivanne.simulation.check;
 import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.protocol.CancelCause;
-import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
@@ -18,7 +17,6 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** Checks mass cancel, cancel-on-disconnect, self-trade prevention and the operator's controls. */
@@ -26,6 +24,7 @@ public final class ControlChecker {
   private static final Set<Reason> CONTROL_REASONS =
       EnumSet.of(
           Reason.INSTRUMENT_HALTED,
+          Reason.MARKET_CLOSED,
           Reason.PRICE_BAND,
           Reason.FIRM_BLOCKED,
           Reason.FIRM_QUANTITY_LIMIT,
@@ -34,27 +33,13 @@ public final class ControlChecker {
   private final History history;
   private final List<Report> reports;
   private final ReportIndex index;
-  // Bounds on when each report happened, from the requests before and after it in its shard.
-  private final Map<Report, Long> earliestTimesNs = new HashMap<>();
-  private final Map<Report, Long> latestTimesNs = new HashMap<>();
+  private final ReportTimes times;
 
-  ControlChecker(History history, List<Report> reports, ReportIndex index) {
+  ControlChecker(History history, List<Report> reports, ReportIndex index, ReportTimes times) {
     this.history = history;
     this.reports = reports;
     this.index = index;
-    Map<Integer, Long> boundsByShard = new HashMap<>();
-    for (Report report : reports) {
-      long startTimeNs = history.getFirstStartTimeNs(report.getKey());
-      earliestTimesNs.put(
-          report, boundsByShard.merge(OrderIds.getShard(report.orderId()), startTimeNs, Math::max));
-    }
-    boundsByShard.clear();
-    for (Report report : reports.reversed()) {
-      latestTimesNs.put(
-          report,
-          boundsByShard.merge(
-              OrderIds.getShard(report.orderId()), findResultTimeNs(report), Math::min));
-    }
+    this.times = times;
   }
 
   /** Returns whether no order is live that only cancel-on-disconnect sessions have sent. */
@@ -95,8 +80,8 @@ public final class ControlChecker {
                           && band.scope().test(report.getKey(), report.quantity())
                           && (report.price() == Prices.NONE
                               || !band.permitsPrice().test(report.price()))
-                          && band.possible().startTimeNs() <= getLatestTimeNs(report)
-                          && band.possible().endTimeNs() >= getEarliestTimeNs(report)),
+                          && band.possible().startTimeNs() <= times.getLatestTimeNs(report)
+                          && band.possible().endTimeNs() >= times.getEarliestTimeNs(report)),
           "a band cancels only a market order or one outside it, and only while it is in force",
           report);
     } else if (cause == CancelCause.MASS_CANCEL || cause == CancelCause.FIRM_BLOCKED) {
@@ -106,8 +91,8 @@ public final class ControlChecker {
                   cancel ->
                       cancel.getCause() == cause
                           && cancel.coversOrder(report)
-                          && cancel.getStartTimeNs() <= getLatestTimeNs(report)
-                          && cancel.getEndTimeNs() >= getEarliestTimeNs(report)),
+                          && cancel.getStartTimeNs() <= times.getLatestTimeNs(report)
+                          && cancel.getEndTimeNs() >= times.getEarliestTimeNs(report)),
           "a mass cancel or a block cancels only its own orders, and none after its first success",
           report);
     }
@@ -132,10 +117,10 @@ public final class ControlChecker {
       return;
     }
     for (Report order : index.getConfirmations().values()) {
-      if (cancel.coversOrder(order) && getLatestTimeNs(order) < cancel.getStartTimeNs()) {
+      if (cancel.coversOrder(order) && times.getLatestTimeNs(order) < cancel.getStartTimeNs()) {
         Report last = index.getReports(order.orderId()).getLast();
         checkRule(
-            last.remainingQuantity() == 0 && getEarliestTimeNs(last) <= cancel.getEndTimeNs(),
+            last.remainingQuantity() == 0 && times.getEarliestTimeNs(last) <= cancel.getEndTimeNs(),
             "no earlier order outlives a mass cancel or a block",
             cancel,
             last);
@@ -149,8 +134,8 @@ public final class ControlChecker {
           fill.kind() != ReportKind.FILL
               || !band.scope().test(fill.getKey(), fill.quantity())
               || band.permitsPrice().test(fill.price())
-              || getEarliestTimeNs(fill) <= band.certain().startTimeNs()
-              || getLatestTimeNs(fill) >= band.certain().endTimeNs(),
+              || times.getEarliestTimeNs(fill) <= band.certain().startTimeNs()
+              || times.getLatestTimeNs(fill) >= band.certain().endTimeNs(),
           "nothing trades outside a band in force",
           band,
           fill);
@@ -164,15 +149,16 @@ public final class ControlChecker {
     }
     for (Report order : index.getConfirmations().values()) {
       boolean isExempt =
-          restriction.reason() == Reason.INSTRUMENT_HALTED
+          (restriction.reason() == Reason.INSTRUMENT_HALTED
+                  || restriction.reason() == Reason.MARKET_CLOSED)
               ? isReduction(order)
               : restriction.reason() == Reason.FIRM_VALUE_LIMIT
                   && findHighestPrice(order) * order.quantity() <= restriction.maxValue();
       checkRule(
           isExempt
               || !restriction.scope().test(order.getKey(), order.quantity())
-              || getEarliestTimeNs(order) <= restriction.certain().startTimeNs()
-              || getLatestTimeNs(order) >= restriction.certain().endTimeNs(),
+              || times.getEarliestTimeNs(order) <= restriction.certain().startTimeNs()
+              || times.getLatestTimeNs(order) >= restriction.certain().endTimeNs(),
           "no order is accepted against a control in force",
           restriction,
           order);
@@ -216,24 +202,6 @@ public final class ControlChecker {
           "a control rejects nothing before it is set or after it is lifted",
           submission);
     }
-  }
-
-  /** Returns when a client first had the result that {@code report} confirms, if there is one. */
-  private long findResultTimeNs(Report report) {
-    boolean confirms = report.kind() == ReportKind.ACCEPTED || report.kind() == ReportKind.REPLACED;
-    return history.getSubmissions(report.getKey()).stream()
-        .filter(submission -> confirms && submission.reason() == Reason.NONE)
-        .mapToLong(Submission::endTimeNs)
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
-  private long getEarliestTimeNs(Report report) {
-    return Objects.requireNonNull(earliestTimesNs.get(report));
-  }
-
-  private long getLatestTimeNs(Report report) {
-    return Objects.requireNonNull(latestTimesNs.get(report));
   }
 
   private static boolean isMonitored(Submission submission) {

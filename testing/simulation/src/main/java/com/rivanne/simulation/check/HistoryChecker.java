@@ -25,7 +25,9 @@ public final class HistoryChecker {
     new RequestChecker(history, index).checkRequests();
     checkTimes(reports);
     new BookChecker().checkReports(reports);
-    new ControlChecker(history, reports, index).checkControls();
+    ReportTimes times = new ReportTimes(history, reports);
+    new ControlChecker(history, reports, index, times).checkControls();
+    AuctionChecker.checkAuctions(history, reports, times);
     SettlementChecker.checkNets(reports, reference.nets(), lastEpoch);
     new LookupChecker(history, index).checkLookups();
     for (Subscription subscription : history.getSubscriptions()) {

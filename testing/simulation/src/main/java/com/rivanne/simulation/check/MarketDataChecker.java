@@ -6,16 +6,21 @@ import com.rivanne.client.DepthBook;
 import com.rivanne.client.MarketDataListener;
 import com.rivanne.client.PriceLevel;
 import com.rivanne.client.Trade;
+import com.rivanne.protocol.AuctionIndication;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.Timestamps;
+import com.rivanne.protocol.TradingPhase;
 import com.rivanne.simulation.history.Report;
+import com.rivanne.verification.check.ExpectedAuction;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -26,6 +31,8 @@ public final class MarketDataChecker {
 
   private final Map<Position, List<PriceLevel>> levelsByPosition = new HashMap<>();
   private final Set<Trade> trades = new LinkedHashSet<>();
+  // Those with a price, by symbol.
+  private final Map<String, Set<AuctionIndication>> indications = new HashMap<>();
   private final List<Reader> readers = new ArrayList<>();
 
   public Reader addReader() {
@@ -81,18 +88,50 @@ public final class MarketDataChecker {
   public void checkTrades(List<Report> reports, ReferenceData referenceData) {
     Set<Trade> unexplained = new LinkedHashSet<>(trades);
     reports.stream()
-        .filter(Report::aggressor)
+        .filter(Report::isPrimaryFill)
         .map(
             fill ->
                 new Trade(
                     referenceData.getSymbol(fill.instrumentId()),
                     fill.fillSequence(),
-                    fill.side(),
+                    fill.auctionFill() ? null : fill.side(),
                     Prices.toDecimal(fill.price()),
                     fill.quantity(),
                     Timestamps.toInstant(fill.timeUs())))
         .forEach(unexplained::remove);
     checkRule(unexplained.isEmpty(), "P2: every public trade is a fill", unexplained);
+  }
+
+  public int getIndicationCount() {
+    return indications.values().stream().mapToInt(Set::size).sum();
+  }
+
+  /** Checks that each indicative price is that of some state of its book. */
+  public void checkIndications(List<Report> reports, ReferenceData referenceData) {
+    BookChecker model = new BookChecker();
+    for (Report report : reports) {
+      model.applyReport(report);
+      Set<AuctionIndication> unexplained =
+          indications.get(referenceData.getSymbol(report.instrumentId()));
+      if (unexplained != null && !unexplained.isEmpty()) {
+        ExpectedAuction auction = model.createAuction(report.instrumentId());
+        unexplained.removeIf(indication -> isIndicationOf(auction, indication));
+      }
+    }
+    checkRule(
+        indications.values().stream().allMatch(Set::isEmpty),
+        "an indication is what the auction would have done",
+        indications);
+  }
+
+  private static boolean isIndicationOf(ExpectedAuction auction, AuctionIndication indication) {
+    long price = indication.getPrice();
+    if (auction.sumQuantity(Side.BUY, price) != indication.buyQuantity()
+        || auction.sumQuantity(Side.SELL, price) != indication.sellQuantity()) {
+      return false;
+    }
+    ExpectedAuction.PriceInterval interval = auction.findPriceInterval();
+    return interval != null && interval.findNearestPrice(price) == price;
   }
 
   private static List<PriceLevel> listLevels(DepthBook book) {
@@ -162,7 +201,29 @@ public final class MarketDataChecker {
           lastSequence);
     }
 
+    @Override
+    public void onIndication(DepthBook book) {
+      AuctionIndication indication = Objects.requireNonNull(book.getIndication());
+      checkRule(
+          book.getState().phase() == TradingPhase.AUCTION,
+          "only an auction has an indication",
+          book.getState(),
+          indication);
+      if (indication.hasPrice()) {
+        indications.computeIfAbsent(book.getInstrument(), _ -> new HashSet<>()).add(indication);
+      }
+    }
+
     private void recordBook(DepthBook book) {
+      List<PriceLevel> bids = book.getLevels(Side.BUY, 1);
+      List<PriceLevel> offers = book.getLevels(Side.SELL, 1);
+      checkRule(
+          bids.isEmpty()
+              || offers.isEmpty()
+              || bids.getFirst().price().compareTo(offers.getFirst().price()) < 0,
+          "a public book is never crossed",
+          bids,
+          offers);
       books.put(book.getInstrument(), book);
       bookSequences.put(book.getInstrument(), book.getSequence());
       var position = new Position(book.getInstrument(), book.getSequence());

@@ -24,6 +24,7 @@ public final class History {
 
   private final Map<String, BulkCancel> bulkCancelsByDescription = new LinkedHashMap<>();
   private final List<Restriction> restrictions = new ArrayList<>();
+  private final List<AuctionEpisode> auctionEpisodes = new ArrayList<>();
 
   /** Returns the cancel with {@code description}, which this attempt starts if it is the first. */
   public BulkCancel startBulkCancel(
@@ -42,6 +43,14 @@ public final class History {
 
   public List<Restriction> getRestrictions() {
     return restrictions;
+  }
+
+  public void addAuctionEpisode(AuctionEpisode episode) {
+    auctionEpisodes.add(episode);
+  }
+
+  public List<AuctionEpisode> getAuctionEpisodes() {
+    return auctionEpisodes;
   }
 
   public RequestDays getTradingDays() {

@@ -20,6 +20,7 @@ public record Report(
     long remainingQuantity,
     long fillSequence,
     boolean aggressor,
+    boolean auctionFill,
     CancelCause cancelCause,
     long timeUs) {
 
@@ -38,8 +39,14 @@ public record Report(
         report.getRemainingQuantity(),
         report.getFillSequence(),
         report.isAggressor(),
+        report.isAuctionFill(),
         report.getCancelCause(),
         report.getTimeUs());
+  }
+
+  /** Returns true for one of the two reports of each trade. */
+  public boolean isPrimaryFill() {
+    return aggressor || (auctionFill && side == Side.BUY);
   }
 
   /** Returns the key of the request that entered or last replaced the order. */

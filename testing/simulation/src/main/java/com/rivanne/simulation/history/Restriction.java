@@ -21,5 +21,13 @@ public record Restriction(
     long maxValue,
     Period possible,
     Period certain) {
-  public record Period(long startTimeNs, long endTimeNs) {}
+  public record Period(long startTimeNs, long endTimeNs) {
+    public boolean overlapsPeriod(Period other) {
+      return startTimeNs <= other.endTimeNs && endTimeNs >= other.startTimeNs;
+    }
+
+    public boolean containsPeriod(Period other) {
+      return startTimeNs < other.startTimeNs && endTimeNs > other.endTimeNs;
+    }
+  }
 }
