@@ -74,6 +74,12 @@ class ScheduledDayTest extends UpFixture {
     waitForMarket("RV0001,closed,");
     waitForMarket("RV0003,halted,");
     commands.assertAuditPasses();
+    Path archive = directory.resolve("archive");
+    runCommand("day archive 1", archive);
+    assertThat(runCommand("day prices 1 --format csv --archive", archive).getLines())
+        .containsExactly("instrument,closing_price,source", "RV0001,20.0400,auction");
+    assertThat(commands.runInProcess("day prices 1").assertExitCode(1).stderr())
+        .contains("--archive");
     runCommand("schedule clear");
     waitForMarket("RV0001,trading,");
   }

@@ -2,7 +2,6 @@ package com.rivanne.operator.control;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
-import com.rivanne.cluster.control.ControlResponse.ClosingPrices;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ListingException;
@@ -157,12 +156,6 @@ public final class VenueControls {
                             instruments == null
                                 ? listing.openInstruments()
                                 : selectOpenInstruments(instruments, listing))));
-  }
-
-  /** Reads the closing prices of a day that is closed and not archived. */
-  public CompletableFuture<ShardAnswers<ClosingPrices>> readClosingPrices(int day) {
-    return ShardAnswers.collectAnswers(
-        streamShards(), shard -> clients.get(shard).readClosingPrices(day));
   }
 
   private static boolean hasOpened(ShardListing shard, Listing listing) {

@@ -97,38 +97,26 @@ public final class ClusterHistory implements HistorySource {
    */
   @Override
   public CompletableFuture<List<InstrumentClose>> readClosingPrices(int day) {
-    return requireRetainedClose(day)
+    var answers =
+        IntStream.range(0, getShardCount())
+            .mapToObj(shard -> new ControlClient(session, shard, timeout).readClosingPrices(day))
+            .toList();
+    return AsyncLoop.collectAll(answers)
         .thenCompose(
-            _ ->
-                AsyncLoop.collectAll(
-                    IntStream.range(0, getShardCount())
-                        .mapToObj(
-                            shard ->
-                                new ControlClient(session, shard, timeout).readClosingPrices(day))
-                        .toList()))
-        .thenCompose(
-            answers ->
-                requireRetainedClose(day)
+            prices ->
+                ledger
+                    .readCalendar()
                     .thenApply(
-                        _ ->
-                            answers.stream()
-                                .flatMap(answer -> answer.closes().stream())
-                                .sorted(Comparator.comparingInt(InstrumentClose::instrumentId))
-                                .toList()));
-  }
-
-  private CompletableFuture<Void> requireRetainedClose(int day) {
-    return ledger
-        .readCalendar()
-        .thenAccept(
-            response -> {
-              if (day < 1 || day >= response.calendar().getOpenDay()) {
-                throw new OperatorException("day " + day + " is not closed");
-              }
-              if (day <= response.calendar().schedule().archivedDay()) {
-                throw new OperatorException("day " + day + " is archived; read it with --archive");
-              }
-            });
+                        response -> {
+                          if (day <= response.calendar().schedule().archivedDay()) {
+                            throw new OperatorException(
+                                "day " + day + " is archived; read it with --archive");
+                          }
+                          return prices.stream()
+                              .flatMap(answer -> answer.closes().stream())
+                              .sorted(Comparator.comparingInt(InstrumentClose::instrumentId))
+                              .toList();
+                        }));
   }
 
   @Override

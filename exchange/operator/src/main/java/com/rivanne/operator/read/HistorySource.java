@@ -42,7 +42,7 @@ public interface HistorySource {
   /** Returns the settled epochs of {@code day}, unless the source knows no such day. */
   CompletableFuture<Optional<EpochRange>> readDayRange(int day);
 
-  /** Returns the closing prices of {@code day}, or fails if the source does not hold it closed. */
+  /** Returns the closing prices of a closed day, or fails if the source does not hold that day. */
   CompletableFuture<List<InstrumentClose>> readClosingPrices(int day);
 
   /** Returns {@code CASH} or the symbol of an instrument. */

@@ -25,7 +25,6 @@ import picocli.CommandLine.Mixin;
     synopsisSubcommandLabel = "[COMMAND]",
     subcommands = {
       CloseDayCommand.class,
-      ClosingPricesCommand.class,
       ArchiveDaysCommand.class,
       ClosingPricesCommand.class,
       VerifyArchiveCommand.class,

@@ -4,7 +4,9 @@ import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.console.ExitCode;
+import com.rivanne.console.InputException;
 import com.rivanne.console.output.RowWriter;
+import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.protocol.Prices;
 import java.io.IOException;
 import java.util.List;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Parameters;
 /** {@code rivanne day prices}. */
 @Command(name = "prices", description = "Print the closing prices of a closed or archived day.")
 public final class ClosingPricesCommand extends ClusterCommand {
-  @Parameters(paramLabel = "DAY", description = "The trading day.")
+  @Parameters(paramLabel = "DAY", description = "The day, as 'rivanne day' shows it.")
   int day;
 
   @Mixin FormatOption format = new FormatOption();
@@ -29,9 +31,12 @@ public final class ClosingPricesCommand extends ClusterCommand {
         getClusterDirectory(),
         range,
         (source, _) -> {
+          if (source instanceof ClusterHistory cluster) {
+            requireClosedDay(cluster.getLedger().readCalendar().join().calendar().getOpenDay());
+          }
           List<InstrumentClose> closes = source.readClosingPrices(day).join();
           try (RowWriter rows =
-              format.getFormat().openRowWriter(getOut(), "instrument", "price", "source")) {
+              format.getFormat().openRowWriter(getOut(), "instrument", "closing_price", "source")) {
             for (InstrumentClose row : closes) {
               rows.writeRow(
                   source.getAssetName(row.instrumentId()),
@@ -41,5 +46,13 @@ public final class ClosingPricesCommand extends ClusterCommand {
           }
         });
     return ExitCode.SUCCESS;
+  }
+
+  private void requireClosedDay(int openDay) {
+    if (day < 1 || day >= openDay) {
+      throw new InputException(
+          "day %d is not closed; the open day is %d, whose prices 'rivanne auction list' shows"
+              .formatted(day, openDay));
+    }
   }
 }
