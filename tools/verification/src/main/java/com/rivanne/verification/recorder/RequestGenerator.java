@@ -69,7 +69,11 @@ final class RequestGenerator {
                 Reason.FIRM_QUANTITY_LIMIT,
                 Reason.FIRM_VALUE_LIMIT,
                 Reason.RATE_LIMITED));
-    String symbol = drawInstrument();
+    // An auction lasts about half a second, in which only a busy instrument's book crosses.
+    String symbol =
+        reason == Reason.NOT_ALLOWED_IN_PHASE && context.drawChance(0.7)
+            ? scope.instruments().getFirst().symbol()
+            : drawInstrument();
     long limit =
         switch (reason) {
           // The drawn price can be 0, and a limit of 0 would lift the control.
