@@ -23,7 +23,8 @@ public final class DivergedArchives {
             manifest.firmCount(),
             manifest.instruments(),
             manifest.shards().stream().map(DivergedArchives::createEmptyExtent).toList(),
-            manifest.ledgerState(), manifest.closingPrices())
+            manifest.ledgerState(),
+            manifest.closingPrices())
         .writeFile(directory);
     ChecksumFile.writeFile(directory);
   }
