@@ -5,6 +5,7 @@
 - [Measuring the cost of each stage](cost-of-each-stage.md)
 - [The step to a burst: deoptimization and first uses](deoptimization.md)
 - [CPU time of the load generator and the gateways](edge-cpu.md)
+- [The load generator, the client library and the gateway, step by step](edge-steps.md)
 - [Log entries without copies](entry-allocation.md)
 - [Spinning, pacing and batching on the event loops](event-loop-pacing.md)
 - [One scheduler, flow control, and snapshots instead of replay](flow-control.md)

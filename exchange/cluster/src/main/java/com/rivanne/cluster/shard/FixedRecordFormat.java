@@ -8,7 +8,7 @@ import com.rivanne.protocol.wire.PackedRequests;
 
 /**
  * The form of a {@link RequestRecord} in a gateway's batch: four words and the IDs. It takes 10
- * bytes more than varints, and a third of their time. No log entry holds it.
+ * bytes more than varints, but less time. No log entry holds it.
  *
  * <pre>
  * word 0 = PREFIX:8 attributes:7 requiresPredecessor:1 options:3 dayStamp:18 firm:27
