@@ -67,6 +67,7 @@ final class NettyEventLoop implements EventLoop {
   private boolean workPending;
   private long lastFlushNs = System.nanoTime();
   private long lastWakeNs = lastFlushNs;
+  private long lastIterationEndNs = lastFlushNs;
   private int readSocketCount;
   private int previousReadSocketCount;
 
@@ -234,8 +235,8 @@ final class NettyEventLoop implements EventLoop {
     return decoder;
   }
 
-  void recordWrite(long durationNs, int byteCount) {
-    unflushedConnections.recordWrite(durationNs, byteCount, polling);
+  void recordWrite(long durationNs) {
+    unflushedConnections.recordWrite(durationNs);
   }
 
   boolean isThrottled() {
@@ -287,6 +288,7 @@ final class NettyEventLoop implements EventLoop {
     long nowNs = getTimeNs();
     boolean idle = !profiler.hasSteps();
     profiler.endIteration(nowNs);
+    lastIterationEndNs = nowNs;
     polling = pollingPolicy.shouldPoll(nowNs);
     if (polling && idle) {
       PollingPolicy.pauseCpu();
@@ -313,7 +315,8 @@ final class NettyEventLoop implements EventLoop {
     long nowNs = getTimeNs();
     unflushedConnections.setWriteIntervalNs(writeIntervalController.updateIntervalNs(nowNs));
     unflushedConnections.setRoundTripNs(writeIntervalController.getRoundTripNs());
-    unflushedConnections.addTokens(nowNs - lastFlushNs);
+    long idleNs = polling && !profiler.hasSteps() ? nowNs - lastIterationEndNs : 0;
+    unflushedConnections.addTokens(nowNs - lastFlushNs, idleNs);
     lastFlushNs = nowNs;
     NettyConnection connection;
     while ((connection = unflushedConnections.pollConnection()) != null) {
