@@ -24,12 +24,14 @@ final class FlushScheduler<T> {
   static final double INTERVAL_PER_WRITE_DURATION = 4.5;
 
   /**
-   * A polling loop has its CPU anyway, so each idle period of a write's duration earns this many
-   * further writes. They end by themselves as requests take that time. See
-   * journal/decisions/performance/idle-writes.md.
+   * The multiple for an empty write of a polling loop, which rises to the one above at {@link
+   * #LARGE_WRITE_BYTES}. Small writes show that both ends have few requests to process, so shorter
+   * turns take only time that they would spend polling. See
+   * journal/decisions/performance/system-calls.md.
    */
-  static final double WRITES_PER_IDLE_WRITE_DURATION = 1;
+  static final double MIN_INTERVAL_PER_WRITE_DURATION = 2.7;
 
+  static final int LARGE_WRITE_BYTES = 512;
   static final long MAX_CPU_INTERVAL_NS = 3 * WRITE_INTERVAL_NS;
   private static final long CPU_INTERVAL_STEP_NS = 32;
 
@@ -61,9 +63,11 @@ final class FlushScheduler<T> {
   }
 
   /** Moves the interval one step toward this write's, so that a pause hardly changes it. */
-  void recordWrite(long durationNs) {
-    long targetNs =
-        Math.min((long) (INTERVAL_PER_WRITE_DURATION * (double) durationNs), MAX_CPU_INTERVAL_NS);
+  void recordWrite(long durationNs, int byteCount, boolean polling) {
+    double load = polling ? Math.min(1, (double) byteCount / LARGE_WRITE_BYTES) : 1;
+    double multiple =
+        load * INTERVAL_PER_WRITE_DURATION + (1 - load) * MIN_INTERVAL_PER_WRITE_DURATION;
+    long targetNs = Math.min((long) (multiple * (double) durationNs), MAX_CPU_INTERVAL_NS);
     cpuIntervalNs += CPU_INTERVAL_STEP_NS * Long.signum(targetNs - cpuIntervalNs);
   }
 
@@ -80,16 +84,13 @@ final class FlushScheduler<T> {
     return nodeConnections.isEmpty() && clientConnections.isEmpty();
   }
 
-  /**
-   * Adds the tokens for the {@code elapsedNs} since the previous call, of which the loop has polled
-   * for {@code idleNs} without finding work.
-   */
-  void addTokens(long elapsedNs, long idleNs) {
+  /** Adds the tokens for the {@code elapsedNs} since the previous call. */
+  void addTokens(long elapsedNs) {
     long roundNs =
         Math.max(
             MAX_ROUND_NS * writeIntervalNs / WRITE_INTERVAL_NS,
             MIN_ROUND_TRIPS_PER_ROUND * roundTripNs);
-    double newClientTokens = computeTokens(clientConnections, roundNs, elapsedNs) + computeIdleTokens(idleNs);
+    double newClientTokens = computeTokens(clientConnections, roundNs, elapsedNs);
     double newNodeTokens =
         isThrottled()
             ? computeTokens(nodeConnections, Math.min(roundNs, MAX_NODE_ROUND_NS), elapsedNs)
@@ -125,11 +126,6 @@ final class FlushScheduler<T> {
     long intervalNs = isThrottled() ? writeIntervalNs : cpuIntervalNs;
     double writesPerNs = Math.max(1.0 / intervalNs, (double) connections.size() / roundNs);
     return writesPerNs * (double) elapsedNs;
-  }
-
-  private double computeIdleTokens(long idleNs) {
-    double writeNs = (double) cpuIntervalNs / INTERVAL_PER_WRITE_DURATION;
-    return isThrottled() ? 0 : WRITES_PER_IDLE_WRITE_DURATION * (double) idleNs / writeNs;
   }
 
   private double limitTokens(double tokens, Queue<T> connections) {

@@ -303,7 +303,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     if (state == State.OPEN && tlsEngine != null) {
       long startNs = loop.getTimeNs();
       writeFrames(tlsEngine, frames.getArray(), frames.getLength());
-      loop.recordWrite(loop.getTimeNs() - startNs);
+      loop.recordWrite(loop.getTimeNs() - startNs, frames.getLength());
     }
     loop.getEncoders().releaseEncoder(frames);
   }

@@ -67,7 +67,6 @@ final class NettyEventLoop implements EventLoop {
   private boolean workPending;
   private long lastFlushNs = System.nanoTime();
   private long lastWakeNs = lastFlushNs;
-  private long lastIterationEndNs = lastFlushNs;
   private int readSocketCount;
   private int previousReadSocketCount;
 
@@ -235,8 +234,8 @@ final class NettyEventLoop implements EventLoop {
     return decoder;
   }
 
-  void recordWrite(long durationNs) {
-    unflushedConnections.recordWrite(durationNs);
+  void recordWrite(long durationNs, int byteCount) {
+    unflushedConnections.recordWrite(durationNs, byteCount, polling);
   }
 
   boolean isThrottled() {
@@ -288,7 +287,6 @@ final class NettyEventLoop implements EventLoop {
     long nowNs = getTimeNs();
     boolean idle = !profiler.hasSteps();
     profiler.endIteration(nowNs);
-    lastIterationEndNs = nowNs;
     polling = pollingPolicy.shouldPoll(nowNs);
     if (polling && idle) {
       PollingPolicy.pauseCpu();
@@ -315,8 +313,7 @@ final class NettyEventLoop implements EventLoop {
     long nowNs = getTimeNs();
     unflushedConnections.setWriteIntervalNs(writeIntervalController.updateIntervalNs(nowNs));
     unflushedConnections.setRoundTripNs(writeIntervalController.getRoundTripNs());
-    long idleNs = polling && !profiler.hasSteps() ? nowNs - lastIterationEndNs : 0;
-    unflushedConnections.addTokens(nowNs - lastFlushNs, idleNs);
+    unflushedConnections.addTokens(nowNs - lastFlushNs);
     lastFlushNs = nowNs;
     NettyConnection connection;
     while ((connection = unflushedConnections.pollConnection()) != null) {

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FlushSchedulerTest {
   private final FlushScheduler<String> scheduler = new FlushScheduler<>();
-  private int idlePercent;
 
   @Test
   void shouldWriteAllNodesAndAFewClientsAtOnce() {
@@ -47,7 +46,6 @@ class FlushSchedulerTest {
 
   @Test
   void shouldWriteClientsAtALongerInterval() {
-    idlePercent = 50;
     scheduler.setWriteIntervalNs(500_000);
     addConnections(PeerKind.CLIENT, 220);
 
@@ -66,7 +64,7 @@ class FlushSchedulerTest {
   @Test
   void shouldFollowTheMedianWriteDurationAndIgnorePauses() {
     for (int index = 0; index < 10_000; index++) {
-      scheduler.recordWrite(index % 10 == 0 ? 50_000_000 : 20_000);
+      scheduler.recordWrite(index % 10 == 0 ? 50_000_000 : 20_000, 4096, /* polling= */ true);
     }
     addConnections(PeerKind.CLIENT, 80);
     runIteration(0);
@@ -75,11 +73,11 @@ class FlushSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 55", "10, 80", "20, 105"})
-  void shouldSpendIdleTimeOnFurtherWrites(int percent, int expectedWriteCount) {
-    idlePercent = percent;
+  @CsvSource({"0, true, 92", "256, true, 69", "512, true, 55", "0, false, 55"})
+  void shouldShortenTheIntervalOnlyForSmallWritesOfAPollingLoop(
+      int byteCount, boolean polling, int expectedWriteCount) {
     for (int index = 0; index < 10_000; index++) {
-      scheduler.recordWrite(20_000);
+      scheduler.recordWrite(20_000, byteCount, polling);
     }
     addConnections(PeerKind.CLIENT, BURST_WRITE_COUNT);
     runIteration(0);
@@ -119,7 +117,7 @@ class FlushSchedulerTest {
   }
 
   private List<String> runIteration(long elapsedNs) {
-    scheduler.addTokens(elapsedNs, elapsedNs * idlePercent / 100);
+    scheduler.addTokens(elapsedNs);
     return Stream.generate(scheduler::pollConnection).takeWhile(Objects::nonNull).toList();
   }
 }

@@ -35,10 +35,8 @@ final class NetsFeed {
   // The head advances by one page in each round trip, which must hold all that settled meanwhile.
   private static final int HEAD_PAGE_FACTOR = 16;
 
-  // With the default page size, a part holds 750 to 12,000 rows. Each part also visits every cursor.
-  private static final int MAX_PARTS_PER_PAGE = 16;
-  // About twice the time that a byte takes, so that nets get a third of a saturated loop.
-  private static final int WAIT_NS_PER_PART_BYTE = 24;
+  // With the default page size, a part holds about 3,000 rows. Each part also visits every cursor.
+  private static final int PARTS_PER_PAGE = 4;
   private static final int MIN_PART_BYTES_PER_CURSOR = 16;
 
   // Bounds the mean number of socket writes per epoch to sessions that had no part in it.
@@ -63,7 +61,6 @@ final class NetsFeed {
   private final NetsReader rows = new NetsReader();
   private @Nullable NetsPosition head;
   private long newestFilterVersion;
-  private long lastPartEndNs;
 
   NetsFeed(LoopContext context) {
     this.context = context;
@@ -176,22 +173,15 @@ final class NetsFeed {
           pollHead(NetsPosition.atStartOf(archivedEpoch + 1));
           skipArchivedEpochs(archivedEpoch);
         },
-        page -> {
-          lastPartEndNs = context.loop().getTimeNs();
-          deliverHeadParts(from, new ArrayDeque<>(NetsPagePart.splitPage(page)), coveredVersion);
-        });
+        page ->
+            deliverHeadParts(from, new ArrayDeque<>(NetsPagePart.splitPage(page)), coveredVersion));
   }
 
-  /**
-   * Delivers one part in each loop iteration, so that requests and results pass in between. The
-   * longer the iterations take, the larger the parts.
-   */
+  /** Delivers one part in each loop iteration, so that requests and results pass in between. */
   private void deliverHeadParts(NetsPosition from, Deque<NetsPagePart> parts, long coveredVersion) {
-    int pageBytes = context.limits().pageBytes();
-    long waitNs = context.loop().getTimeNs() - lastPartEndNs;
     int partBytes =
         Math.max(
-            Math.clamp(waitNs / WAIT_NS_PER_PART_BYTE, pageBytes / MAX_PARTS_PER_PAGE, pageBytes),
+            context.limits().pageBytes() / PARTS_PER_PAGE,
             MIN_PART_BYTES_PER_CURSOR * cursors.size());
     NetsPagePart part = NetsPagePart.removePrefix(parts, partBytes);
     if (!parts.isEmpty()) {
@@ -203,7 +193,6 @@ final class NetsFeed {
     List<NetsCursor> members = new ArrayList<>(cursors.values());
     members.removeIf(cursor -> cursor.getFilterVersion() > coveredVersion);
     deliverParts(from, List.of(part), members);
-    lastPartEndNs = context.loop().getTimeNs();
   }
 
   private void pollCatchUpPage() {
