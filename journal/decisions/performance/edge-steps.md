@@ -51,3 +51,34 @@ Of the 141 bytes that a gateway sends for a request, about 80 are two reports, 2
 a small part of a write, so they stayed.
 
 One connection carried 1M/s for 15 s through one loop on each side, with nothing refused. The gateway's loop was 69% busy.
+
+## The pace of writes
+
+All of these ran on 32 vCPUs of an AMD EPYC host with 28 to 280 s of steal time in a run, and all verified. A write took about 19 µs there, as inferred from the
+gateway's queue. `open` at 3M/s for 15 s, one run each:
+
+| Matching, gateway and load loops | p50, p99 in ms | Gateways busy |
+|---|---|---|
+| 15, 6, 5 | 7.6, 25 | 67% |
+| 18, 4, 4 | 13.8, 50 | 85%; the load's iterations took 2.6 ms |
+
+So the edge cannot give up loops yet. Then all processes changed their setting every 268 ms, in shuffled order, for 40 s. Figures are medians of a setting's periods.
+Intervals are multiples of the median write.
+
+| Clients, links | Further rule | 300,000/s: p50, p99 | Served of 4.5M/s offered |
+|---|---|---|---|
+| 4.5, 9 (kept) | Shorter for small writes | 3.50, 7.1 | 3.67M |
+| 4.5, 9 | Also parts of nets sized by the time between them (NETS_COMMIT), as in all rows below | 3.45, 7.5 | 3.85M |
+| 4.5, 9 | Instead of the rule for small writes, 0.4 more writes for each idle write duration (IDLE_COMMIT) | 3.90, 7.7 | 3.65M |
+| 4.5, 9 | The same with 1.5 | 3.40, 7.3 | 3.62M |
+| 3, 9 | None | 3.60, 7.4 | |
+| 4.5, 5 | Shorter for small writes | 3.65, 8.1 | |
+| 4.5, 36 | The same | | 3.77M |
+| 9, 18 | The same | | 3.86M |
+| 9, 36 | The same | | 3.97M |
+
+**Wrong guess: that a gateway's idle third could buy latency.** The run at 3M/s that should have decided it had 280 s of steal, and a median of 16 to 22 ms
+under every setting. So that is open, and neither change was kept.
+
+Under overload the matching loops were 96% busy and the gateways 70%. The first two rows differ by 5% with the same pace, so the slowest pace gains between 3 and 8%.
+A gateway that slows its writes while its shards are behind was not built.
