@@ -68,8 +68,8 @@ Intervals are multiples of the median write.
 | Clients, links | Further rule | 300,000/s: p50, p99 | Served of 4.5M/s offered |
 |---|---|---|---|
 | 4.5, 9 (kept) | Shorter for small writes | 3.50, 7.1 | 3.67M |
-| 4.5, 9 | Also parts of nets sized by the time between them (NETS_COMMIT), as in all rows below | 3.45, 7.5 | 3.85M |
-| 4.5, 9 | Instead of the rule for small writes, 0.4 more writes for each idle write duration (IDLE_COMMIT) | 3.90, 7.7 | 3.65M |
+| 4.5, 9 | Also parts of nets sized by the time between them (`947a4d9e`), as in all rows below | 3.45, 7.5 | 3.85M |
+| 4.5, 9 | Instead of the rule for small writes, 0.4 more writes for each idle write duration (`55bc5848`) | 3.90, 7.7 | 3.65M |
 | 4.5, 9 | The same with 1.5 | 3.40, 7.3 | 3.62M |
 | 3, 9 | None | 3.60, 7.4 | |
 | 4.5, 5 | Shorter for small writes | 3.65, 8.1 | |
