@@ -79,7 +79,7 @@ class ScheduledDayTest extends UpFixture {
     assertThat(runCommand("day prices 1 --format csv --archive", archive).getLines())
         .containsExactly("instrument,closing_price,source", "RV0001,20.0400,auction");
     assertThat(commands.runInProcess("day prices 1").assertExitCode(1).stderr())
-        .contains("--archive");
+        .contains("only in the archives");
     runCommand("schedule clear");
     waitForMarket("RV0001,trading,");
   }

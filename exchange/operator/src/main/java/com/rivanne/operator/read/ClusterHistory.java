@@ -3,8 +3,8 @@ package com.rivanne.operator.read;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.cluster.day.TradingCalendar;
+import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.AsyncLoop;
-import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.ControlClient;
 import com.rivanne.operator.control.VenueControls;
@@ -109,8 +109,8 @@ public final class ClusterHistory implements HistorySource {
                     .thenApply(
                         response -> {
                           if (day <= response.calendar().schedule().archivedDay()) {
-                            throw new OperatorException(
-                                "day " + day + " is archived; read it with --archive");
+                            throw new ArchivedException(
+                                response.calendar().getLastArchivedDay().closeEpoch());
                           }
                           return prices.stream()
                               .flatMap(answer -> answer.closes().stream())
