@@ -15,6 +15,7 @@ import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
+import com.rivanne.protocol.wire.PackedReport;
 import com.rivanne.transport.Connection;
 import java.util.HexFormat;
 import java.util.List;
@@ -168,6 +169,38 @@ class RecordCodecTest {
     request.getOriginalClientOrderId().copyFrom(drawId(random));
     request.clearIgnoredFields();
     return requestRecord;
+  }
+
+  @Property(tries = 50, seed = "4")
+  void shouldPackAndDecodeReportRowsLikeTheirReports(@ForAll long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    ReportRows rows = new ReportRows();
+    ReportRows copiedRows = new ReportRows();
+    ByteWriter expected = new ByteWriter();
+    for (int index = 0; index < 40; index++) {
+      ExecutionReport report = drawReport(random).setTimeUs(random.nextLong(1L << 56));
+      PackedReport.writeReport(expected, report);
+      rows.appendReport(
+          report.getAttributes(),
+          report.getFirm(),
+          report.getInstrumentId(),
+          report.getOrderId(),
+          report.getClientOrderId());
+      rows.setEvent(report.getSequence(), report.getEpoch(), report.getTimeUs());
+      rows.setAmounts(
+          report.getPrice(),
+          report.getQuantity(),
+          report.getRemainingQuantity(),
+          report.getFillSequence());
+      copiedRows.appendLastReportOf(rows);
+      assertThat(rows.readLastReport(new ExecutionReport())).hasToString(report.toString());
+    }
+
+    for (ReportRows source : List.of(rows, copiedRows)) {
+      ByteWriter packed = new ByteWriter();
+      source.packReports(packed);
+      assertThat(packed.toByteArray()).isEqualTo(expected.toByteArray());
+    }
   }
 
   private static ExecutionReport drawReport(RandomGenerator random) {

@@ -1,0 +1,67 @@
+package com.rivanne.node.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.Simulator;
+import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.OffloadableConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SocketOffloaderTest {
+  private static final int MIN_RATE = 1000;
+  private static final int LINK_COUNT = 3;
+  private static final Endpoint.Service SERVICE = new Endpoint.Service(0, 0, 1);
+
+  private final Simulator simulator = new Simulator(1);
+  private final List<OffloadableConnection> connections = new ArrayList<>();
+
+  @Test
+  void shouldOffloadAtOnceAndReclaimAfterASecondBelowHalfTheRate() {
+    SocketOffloader offloader = startNode(3);
+    assertThat(runTicks(offloader, 20, 800)).isZero();
+    assertThat(runTicks(offloader, 1, 1100)).isEqualTo(LINK_COUNT);
+    assertThat(runTicks(offloader, 20, 600)).isEqualTo(LINK_COUNT);
+    assertThat(runTicks(offloader, 9, 400)).isEqualTo(LINK_COUNT);
+    assertThat(runTicks(offloader, 2, 400)).isZero();
+    assertThat(connections).noneMatch(OffloadableConnection::isClosed);
+  }
+
+  @Test
+  void shouldKeepTheSocketsOfASingleLoop() {
+    assertThat(runTicks(startNode(1), 5, 2 * MIN_RATE)).isZero();
+  }
+
+  private SocketOffloader startNode(int loopCount) {
+    SimulatedHost host = simulator.startNode(0, loopCount);
+    host.listen(
+        0,
+        SERVICE.serviceId(),
+        OffloadableConnection.createAcceptor(
+            host.getEventLoop(0),
+            connection -> {
+              connections.add(connection);
+              return (_, _) -> {};
+            }));
+    EventLoop gatewayLoop = simulator.startNode(1, 1).getEventLoop(0);
+    for (int link = 0; link < LINK_COUNT; link++) {
+      gatewayLoop.connect(SERVICE, (_, _) -> {});
+    }
+    simulator.runUntil(() -> connections.size() == LINK_COUNT, Duration.ofSeconds(1));
+    return new SocketOffloader(host.getEventLoop(0), host.getEventLoops(), MIN_RATE);
+  }
+
+  /** Returns the number of offloaded sockets after ticks of 100 ms. */
+  private long runTicks(SocketOffloader offloader, int tickCount, int requestsPerSecond) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      simulator.runFor(Duration.ofMillis(90));
+      offloader.moveSockets(requestsPerSecond / 10, connections);
+      simulator.runFor(Duration.ofMillis(10));
+    }
+    return connections.stream().filter(OffloadableConnection::isOffloaded).count();
+  }
+}
