@@ -56,6 +56,7 @@ class TradingScheduleTest {
   private Instant start;
   private long startNs;
   private int earlierReportCount;
+  private int randomEndSeconds = 1;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("schedule.seeds", 6));
@@ -115,6 +116,17 @@ class TradingScheduleTest {
   }
 
   @Test
+  void shouldCloseTheDayOnlyAfterTheClosingAuctionsRandomEnd() {
+    randomEndSeconds = 40;
+    startDay(7);
+    waitForStep(ScheduleAction.START_CLOSING_AUCTION);
+    waitForPhase(TradingPhase.AUCTION);
+    submitCrossingOrders(TimeInForce.AT_CLOSE);
+
+    assertThat(finishDay().get(0)).endsWith("aU");
+  }
+
+  @Test
   void shouldIgnoreTheFalseClockOfTheLedgersLeader() {
     startDay(5);
     waitForStep(ScheduleAction.START_TRADING);
@@ -171,7 +183,7 @@ class TradingScheduleTest {
             new TreeSet<>(EnumSet.allOf(DayOfWeek.class)),
             new TreeSet<>(),
             new TreeMap<>(),
-            1);
+            randomEndSeconds);
     scenario.awaitResult(createScheduleClient().storeSchedule(schedule));
     assertThat(scenario.awaitResult(createScheduleClient().awaitEffect()).inEffect()).isTrue();
     assertThat(readStatuses()).allMatch(status -> status.phase() == TradingPhase.CLOSED);
