@@ -186,6 +186,11 @@ public final class ExecutionReport {
     return auctionFill;
   }
 
+  /** As above, for the output of {@link #getAttributes}. */
+  public static boolean isAuctionFill(int attributes) {
+    return (attributes & (KIND_MASK | AUCTION)) == (FILL_CODE | AUCTION);
+  }
+
   public ExecutionReport setAuctionFill(boolean value) {
     auctionFill = value;
     return this;
@@ -226,7 +231,7 @@ public final class ExecutionReport {
   public ExecutionReport setAttributes(int value) {
     sideCode = (value >> SIDE_SHIFT) & 1;
     aggressor = (value & AGGRESSOR) != 0;
-    auctionFill = (value & (KIND_MASK | AUCTION)) == (FILL_CODE | AUCTION);
+    auctionFill = isAuctionFill(value);
     cancelCauseCode = auctionFill ? 0 : value >> CANCEL_CAUSE_SHIFT;
     if ((value & -AGGRESSOR) == PRICE_BAND_BITS) {
       aggressor = false;

@@ -53,6 +53,8 @@ final class TestClient implements ConnectionHandler {
   private final MessageEncoder encoder = new MessageEncoder();
   private final MessageDecoder decoder = new MessageDecoder();
 
+  int auctionFillCount;
+
   TestClient(EventLoop loop, Endpoint gateway) {
     connection = loop.connect(gateway, this);
   }
@@ -189,6 +191,7 @@ final class TestClient implements ConnectionHandler {
   }
 
   private void recordReport(ExecutionReport report) {
+    auctionFillCount += report.isAuctionFill() ? 1 : 0;
     int shard = OrderIds.getShard(report.getOrderId());
     assertThat(report.getSequence()).isGreaterThan(cursors[shard]);
     cursors[shard] = report.getSequence();

@@ -148,6 +148,10 @@ public final class PackedReport {
     return report.getKind();
   }
 
+  public boolean isAuctionFill() {
+    return ExecutionReport.isAuctionFill(getArray()[getOffset() + ATTRIBUTES_OFFSET]);
+  }
+
   public int getFirm() {
     return report.getFirm();
   }

@@ -409,7 +409,10 @@ public final class Session {
     }
     messageCount++;
     highestReportEpoch = Math.max(highestReportEpoch, report.getEpoch());
-    if (acceptsUnchangedReports()) {
+    if (hasEarlierSchema && report.isAuctionFill()) {
+      // Such a client would read the flag as the cause of a cancellation.
+      encoder.writeReport(beginFrame(), report.unpackReport().setAuctionFill(false));
+    } else if (acceptsUnchangedReports()) {
       report.writeTo(beginOrExtendFrame(PackedReport.MESSAGE_HEADER));
     } else if (acceptsPacked) {
       report.writeWithoutTime(beginOrExtendFrame(PackedReport.MESSAGE_HEADER));

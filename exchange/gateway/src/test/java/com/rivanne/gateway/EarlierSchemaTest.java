@@ -1,0 +1,48 @@
+package com.rivanne.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.codec.LittleEndian;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.wire.Logon;
+import com.rivanne.protocol.wire.MessageEncoder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EarlierSchemaTest {
+  private static final int HEADER_VERSION_OFFSET = 6;
+
+  private final GatewayFixture fixture = new GatewayFixture();
+
+  @ParameterizedTest
+  @CsvSource({"1, INSTRUMENT_HALTED, 0", "2, MARKET_CLOSED, 1"})
+  void shouldSendOnlyCodesThatTheClientKnows(
+      int schemaVersion, Reason expectedReason, int expectedAuctionFillCount) {
+    TestClient client = fixture.connectClient();
+    client.sendFrame(
+        frame -> {
+          int start = frame.getLength();
+          new MessageEncoder().writeLogon(frame, new Logon("bureau", 1, 0, 0));
+          LittleEndian.putShort(frame.getArray(), start + HEADER_VERSION_OFFSET, schemaVersion);
+        });
+    fixture.runUntil(() -> client.loggedOn);
+    client.subscribeFromNow(FirmSet.of(1));
+    fixture.runEpochs(2);
+
+    fixture
+        .shards
+        .getFirst()
+        .appendReport(1, ReportKind.FILL, ClientOrderId.of(1))
+        .setAuctionFill(true);
+    fixture.shards.getFirst().refusal = Reason.MARKET_CLOSED;
+    client.sendOrder(1, 0, 2);
+    fixture.runEpochs(2);
+
+    assertThat(client.getReasons()).containsExactly(expectedReason);
+    assertThat(client.getReportSequences(0)).containsExactly(1L);
+    assertThat(client.auctionFillCount).isEqualTo(expectedAuctionFillCount);
+  }
+}
