@@ -84,7 +84,7 @@ class BlockPackerTest {
       checksum.update(packEvents(seed, _ -> {}));
     }
 
-    assertThat(checksum.getValue()).isEqualTo(2_679_029_160L);
+    assertThat(checksum.getValue()).isEqualTo(3_425_331_191L);
   }
 
   private static byte[] packEvents(long seed, Consumer<Event> listener) {

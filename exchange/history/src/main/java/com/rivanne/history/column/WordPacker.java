@@ -8,8 +8,9 @@ import com.rivanne.codec.LittleEndian;
  * generously sized fields, since one {@link Long#compress} narrows them all.
  *
  * <pre>
- * column  = 0 | count:varint base:varint commonMask:varint commonBits patches
- * patches = 0 | count:varint rareMask:varint indexes rareBits
+ * column  = 0 | count:varint base:mask commonMask:mask commonBits patches
+ * patches = 0 | count:varint rareMask:mask indexes rareBits
+ * mask    = presence:u8 nonZeroBytes
  * </pre>
  *
  * <p>Each word is first XORed with {@code base}. {@code commonBits} has its bits under {@code
@@ -22,6 +23,8 @@ public final class WordPacker {
 
   /** The elements after a column's words that {@link #packWords} may overwrite. */
   public static final int PADDING_COUNT = 4;
+
+  static final long HIGH_BIT_OF_EACH_BYTE = 0x8080_8080_8080_8080L;
 
   private static final int SAMPLE_COUNT = 40;
 
@@ -40,8 +43,8 @@ public final class WordPacker {
     for (int index = 0; base != 0 && index < count; index++) {
       words[index] ^= base;
     }
-    target.writeVarLong(base);
-    target.writeVarLong(commonMask);
+    writeMask(base, target);
+    writeMask(commonMask, target);
     writeBits(words, count, commonMask, target);
     int patchCount = findPatches(words, count, ~commonMask, patchIndexes);
     target.writeVarInt(patchCount);
@@ -72,6 +75,21 @@ public final class WordPacker {
       seenOnce |= word;
     }
     return count >= SAMPLE_COUNT ? seenThrice : count >= SAMPLE_COUNT / 3 ? seenTwice : seenOnce;
+  }
+
+  private static void writeMask(long mask, ByteWriter target) {
+    long lowBits = ~HIGH_BIT_OF_EACH_BYTE;
+    long presenceBits = (((mask & lowBits) + lowBits) | mask) & HIGH_BIT_OF_EACH_BYTE;
+    target.ensureWritable(1 + Long.BYTES);
+    int offset = target.reserveBytes(1 + Long.bitCount(presenceBits));
+    byte[] bytes = target.getArray();
+    bytes[offset] = (byte) Long.compress(presenceBits, HIGH_BIT_OF_EACH_BYTE);
+    LittleEndian.putLong(bytes, offset + 1, Long.compress(mask, selectBytes(presenceBits)));
+  }
+
+  /** Returns all bits of the bytes whose high bit {@code presenceBits} has. */
+  static long selectBytes(long presenceBits) {
+    return (presenceBits >>> (Byte.SIZE - 1)) * 0xFF;
   }
 
   private static long widenMask(long mask) {
@@ -113,7 +131,7 @@ public final class WordPacker {
       usedBits |= rareBits[patch];
     }
     long rareMask = widenMask(usedBits);
-    target.writeVarLong(rareMask);
+    writeMask(rareMask, target);
     writeBits(indexes, patchCount, getIndexMask(count), target);
     writeBits(rareBits, patchCount, rareMask, target);
   }

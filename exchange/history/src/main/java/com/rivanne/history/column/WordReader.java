@@ -22,8 +22,8 @@ public final class WordReader {
     if (words.length < count) {
       words = new long[Math.max(count, 2 * words.length)];
     }
-    long base = source.readVarLong();
-    long mask = source.readVarLong();
+    long base = readMask(source);
+    long mask = readMask(source);
     expandWords(source.getArray(), skipBits(source, count, mask), mask, base, words, count);
     int patchCount = readCount(source);
     if (patchCount > 0) {
@@ -61,6 +61,12 @@ public final class WordReader {
     return count;
   }
 
+  private static long readMask(ByteReader source) {
+    long presenceBits = Long.expand(source.readByte(), WordPacker.HIGH_BIT_OF_EACH_BYTE);
+    long presentBytes = WordPacker.selectBytes(presenceBits);
+    return expandWord(source.getArray(), skipBits(source, 1, presentBytes), presentBytes);
+  }
+
   /** Returns the offset of the first skipped bit. */
   private static long skipBits(ByteReader source, int valueCount, long mask) {
     int byteCount = ColumnFormat.getByteCount(valueCount, Long.bitCount(mask));
@@ -84,7 +90,7 @@ public final class WordReader {
 
   private void applyPatches(ByteReader source, int patchCount) {
     byte[] bytes = source.getArray();
-    long rareMask = source.readVarLong();
+    long rareMask = readMask(source);
     long indexMask = WordPacker.getIndexMask(count);
     long indexOffset = skipBits(source, patchCount, indexMask);
     long bitOffset = skipBits(source, patchCount, rareMask);
