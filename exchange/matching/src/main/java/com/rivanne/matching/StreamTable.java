@@ -53,7 +53,10 @@ final class StreamTable {
   void preloadStreams(RecordWindow window) {
     long sum = 0;
     for (int index = 0; index < window.getCount(); index++) {
-      sum += words[(window.getRecord(index).getAlias() * SLOT_WORDS) & (words.length - 1)];
+      RequestRecord record = window.getRecord(index);
+      int alias = record.getAlias();
+      int slot = alias == RequestRecord.NO_ALIAS ? findSlot(record.getStreamId()) : alias;
+      sum += words[(slot * SLOT_WORDS) & (words.length - 1)];
     }
     loadSink = sum;
   }

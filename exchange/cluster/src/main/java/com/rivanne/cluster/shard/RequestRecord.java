@@ -67,7 +67,7 @@ public final class RequestRecord {
     return this;
   }
 
-  /** Returns the small number by which a log entry named the stream, or {@link #NO_ALIAS}. */
+  /** Returns the number by which a row referred to the stream, or else {@link #NO_ALIAS}. */
   public int getAlias() {
     return alias;
   }

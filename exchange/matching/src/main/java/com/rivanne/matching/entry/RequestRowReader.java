@@ -118,7 +118,7 @@ public final class RequestRowReader {
       ByteReader entry, int flags, StreamAliases aliases, RequestRecord record) {
     int alias = record.getAlias();
     if ((flags & RowFormat.LITERAL) != 0) {
-      aliases.defineAlias(alias, record.readFrom(entry).setAlias(alias));
+      aliases.defineAlias(alias, record.readFrom(entry));
       return false;
     }
     if ((flags & RowFormat.SEQUENCE_GAP) != 0) {

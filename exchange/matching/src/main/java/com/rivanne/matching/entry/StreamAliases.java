@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * entries in flight, and refers only to aliases that it has defined itself. Not thread-safe.
  */
 public final class StreamAliases {
-  static final int MAX_ALIAS_COUNT = 4096;
+  static final int MAX_ALIAS_COUNT = Character.MAX_VALUE;
 
   private static final int STREAM_ID = 0;
   private static final int SEQUENCE = 1;

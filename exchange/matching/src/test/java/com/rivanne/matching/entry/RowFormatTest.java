@@ -93,6 +93,30 @@ class RowFormatTest {
   }
 
   @Test
+  void shouldKeepTheAliasesOfManyActiveStreamsUpToTheLimit() {
+    int streamCount = StreamAliases.MAX_ALIAS_COUNT;
+    assertRoundTrip(createOrders(streamCount, 1));
+
+    assertThat(assertRoundTrip(createOrders(streamCount, 2))).hasSizeLessThan(6 * streamCount);
+    assertRoundTrip(createOrders(streamCount + 1, 3));
+    assertThat(assertRoundTrip(createOrders(100, 4))).hasSizeGreaterThan(20 * 100);
+  }
+
+  @Test
+  void shouldForgetAliasesThatAreSpreadOverManyRequests() {
+    decodeEntry(encodeEntry(createOrders(4096, 1)));
+    RequestRecord repeated = createOrder(0, 2, 2);
+    for (int count = 0; count < 256 * 4096; count++) {
+      writer.addRecord(repeated);
+    }
+    writer.finishRows(new ByteWriter());
+
+    assertRoundTrip(List.of(createOrder(4096, 1, 1), createOrder(4096, 2, 2)));
+
+    assertThat(window[1].getAlias()).isZero();
+  }
+
+  @Test
   void shouldRefuseARowWhoseAliasIsUndefined() {
     encodeEntry(List.of(createOrder(7, 1, 1)));
     byte[] entry = encodeEntry(List.of(createOrder(7, 2, 2)));
@@ -141,6 +165,12 @@ class RowFormatTest {
         request.getOriginalClientOrderId().toString(),
         request.getPrice(),
         request.getQuantity());
+  }
+
+  private static List<RequestRecord> createOrders(int streamCount, long sequence) {
+    return IntStream.range(0, streamCount)
+        .mapToObj(stream -> createOrder(stream, sequence, sequence))
+        .toList();
   }
 
   private static RequestRecord createOrder(long streamId, long sequence, long id) {
