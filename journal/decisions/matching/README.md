@@ -13,6 +13,7 @@
 - [Operator controls](operator-controls.md)
 - [Order book layout](order-book.md)
 - [Price bands](price-bands.md)
+- [From a gateway's batch to the book](request-path.md)
 - [Log entries as rows, and their size](request-rows.md)
 - [What an old retry and a storm of retries cost](retry-costs.md)
 - [From gateway batches to log entries](shard-entries.md)

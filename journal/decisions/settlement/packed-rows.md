@@ -35,6 +35,10 @@ Reading one firm's nets from the files takes 1.4 times as long for a median firm
 In one run of `scripts/measure-ledger` at 10M fills/s, with five ledger nodes on 16 CPUs of one machine, the ledger fell behind
 after its cold start, caught up at 12M to 14M fills/s, and had a lag of 2 epochs after 20 s.
 
+Later, one loop came to decode, write and sum a row, and a 128-bit sum came to touch its high half only on overflow. For 285,000 Zipf
+fills on a busy machine, the check then took 51 and 44 ns for a fill instead of 59 and 60. A quarter of the netter's samples were in its update of a
+firm's sum, and I blamed a store whose address depends on that sum. Separate loops without such stores took 74 and 76 ns instead of 72 and 69, and were dropped.
+
 ## On 32 cores
 
 `open` at 2.5M/s for 15 s, three runs each in turn, with heavy steal. The new build has the packed rows, the new netting,

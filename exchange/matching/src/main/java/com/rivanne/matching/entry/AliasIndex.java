@@ -3,9 +3,9 @@ package com.rivanne.matching.entry;
 import com.rivanne.codec.BitMixer;
 
 /**
- * Assigns a leader's aliases in rising order, and finds them by stream ID. Once they are spread over
- * many requests, most belong to streams that have ended, so it forgets them and starts again from 0.
- * Not thread-safe.
+ * Assigns a leader's aliases in rising order, and finds them by stream ID. Once they are spread
+ * over many requests, most belong to streams that have ended, so it forgets them and starts again
+ * from 0. Not thread-safe.
  */
 final class AliasIndex {
   static final int NO_ALIAS = -1;
