@@ -36,6 +36,9 @@ public final class LoadBalancer {
   // A token bucket for new assignments. Overload distorts the shares, and moves cannot remove it.
   private static final double PLANS_PER_SECOND = 0.2;
   private static final long PLAN_BURST_NS = TimeUnit.SECONDS.toNanos(20);
+  // A hot shard on a shared loop cannot wait for that bucket, so it has another.
+  private static final double HOT_PLANS_PER_SECOND = 1;
+  private static final long HOT_PLAN_BURST_NS = TimeUnit.SECONDS.toNanos(2);
   // After this long without load, leaders return to their preferred replicas.
   private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -47,6 +50,7 @@ public final class LoadBalancer {
   private final LoadExchange exchange;
   private final LeaderSlowStart slowStart = new LeaderSlowStart();
   private final RateLimiter planLimiter;
+  private final RateLimiter hotPlanLimiter;
   private long sampleCount;
   private long roundStartLeaderCount;
   private long unreadyTimeNs;
@@ -64,6 +68,7 @@ public final class LoadBalancer {
     unreadyTimeNs = loop.getTimeNs();
     changeTimeNs = unreadyTimeNs;
     planLimiter = new RateLimiter(PLANS_PER_SECOND, PLAN_BURST_NS, unreadyTimeNs);
+    hotPlanLimiter = new RateLimiter(HOT_PLANS_PER_SECOND, HOT_PLAN_BURST_NS, unreadyTimeNs);
   }
 
   /** Balances whenever the node's logs grow by at least {@code minBytesPerSecond}. */
@@ -147,12 +152,13 @@ public final class LoadBalancer {
   }
 
   private List<ShardLoad> planAssignment(NodeLoad local) {
-    if (!planLimiter.hasUnit(loop.getTimeNs())) {
+    RateLimiter limiter = LoopPlanner.hasHotShardOnSharedLoop(local) ? hotPlanLimiter : planLimiter;
+    if (!limiter.hasUnit(loop.getTimeNs())) {
       return local.shards();
     }
     List<ShardLoad> assignment = LoopPlanner.assignLoops(local);
     if (!assignment.equals(local.shards())) {
-      planLimiter.acquireUnits(1, loop.getTimeNs());
+      limiter.acquireUnits(1, loop.getTimeNs());
     }
     return assignment;
   }

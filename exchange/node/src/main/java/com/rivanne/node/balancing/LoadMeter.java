@@ -35,7 +35,7 @@ final class LoadMeter {
 
   private final long minWindowBytes;
   private final Map<Integer, Double> meanShares = new TreeMap<>();
-  // The latest consecutive windows that had a surge.
+  // The latest windows, from the start of a possible surge.
   private final List<Window> surgeWindows = new ArrayList<>();
   private Map<Integer, Long> windowStartBytes = Map.of();
   private long windowStartNs;
@@ -93,32 +93,46 @@ final class LoadMeter {
 
   private void addWindow(Window window) {
     surgeWindows.add(window);
-    if (!hasSurge(MIN_SURGE)) {
-      surgeWindows.clear();
-    }
     long surgeNs = surgeWindows.stream().mapToLong(Window::durationNs).sum();
-    if (surgeWindows.size() >= MIN_WINDOW_COUNT
-        && (surgeNs >= MIN_SURGE_NS || hasSurge(STEEP_SURGE))) {
-      windowCount = 0;
-      surgeWindows.forEach(this::addToMean);
-      surgeWindows.clear();
-    } else {
+    List<Window> surge =
+        findSurge(surgeNs >= MIN_SURGE_NS ? MIN_SURGE : STEEP_SURGE, MIN_WINDOW_COUNT);
+    if (surge.isEmpty()) {
+      if (findSurge(MIN_SURGE, 1).isEmpty()) {
+        surgeWindows.clear();
+      }
       addToMean(window);
+    } else {
+      windowCount = 0;
+      surge.forEach(this::addToMean);
+      surgeWindows.clear();
     }
   }
 
-  /** Returns whether one shard exceeds its mean share by {@code rise} in all surge windows. */
-  private boolean hasSurge(double rise) {
+  /**
+   * Finds a shard that exceeds its mean share by {@code rise} in {@code minCount} surge windows,
+   * and on average since the first of them, because a stall leaves windows without its bytes.
+   * Returns the windows from that first one on, or none.
+   */
+  private List<Window> findSurge(double rise, int minCount) {
     for (int shard : surgeWindows.getLast().shares().keySet()) {
-      double minShare = 1;
+      double threshold = getMeanShare(shard) + rise;
+      int startIndex = 0;
+      int exceedingCount = 0;
+      double excessSum = 0;
       for (Window window : surgeWindows) {
-        minShare = Math.min(minShare, window.shares().getOrDefault(shard, 0.0));
+        double excess = window.shares().getOrDefault(shard, 0.0) - threshold;
+        exceedingCount += excess > 0 ? 1 : 0;
+        if (exceedingCount == 0) {
+          startIndex++;
+        } else {
+          excessSum += excess;
+        }
       }
-      if (minShare > getMeanShare(shard) + rise) {
-        return true;
+      if (exceedingCount >= minCount && excessSum > 0) {
+        return surgeWindows.subList(startIndex, surgeWindows.size());
       }
     }
-    return false;
+    return List.of();
   }
 
   /** An arithmetic mean that turns into an exponential moving average. */

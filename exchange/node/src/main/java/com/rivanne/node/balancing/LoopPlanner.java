@@ -39,16 +39,19 @@ final class LoopPlanner {
   static List<ShardLoad> assignLoops(NodeLoad node) {
     LoopPlanner planner = new LoopPlanner(node);
     long initialMaxWeight = planner.getMaxSharedWeight();
-    boolean hotShardSharedLoop = planner.shards.stream().anyMatch(planner::isHotAndSharingLoop);
     // Each move lowers the sum of the squared loop weights, so the search ends.
     boolean moved;
     do {
       moved = planner.moveOneShard();
     } while (moved);
-    return hotShardSharedLoop
+    return hasHotShardOnSharedLoop(node)
             || planner.getMaxSharedWeight() < (1 - MIN_PLAN_GAIN) * initialMaxWeight
         ? planner.shards
         : node.shards();
+  }
+
+  static boolean hasHotShardOnSharedLoop(NodeLoad node) {
+    return node.shards().stream().anyMatch(new LoopPlanner(node)::isHotAndSharingLoop);
   }
 
   /** Moves a shard to the lightest loop from the heaviest loop that has one that fits. */

@@ -88,6 +88,20 @@ class LoadBalancingTest {
   }
 
   @Test
+  void shouldActOnASurgeThatStallsInterrupt() {
+    windowNs = 20_000_000;
+    runWindows(500);
+    double totalRate = Arrays.stream(rates).sum();
+
+    for (int window = 0; window < 5; window++) {
+      rates[63] = window % 2 == 0 ? totalRate : 0;
+      runWindows(1);
+    }
+
+    assertThat(loopIndexes).containsOnlyOnce(loopIndexes[63]);
+  }
+
+  @Test
   void shouldIgnoreAMicroburstAndAStepOfTheTotalRate() {
     runWindows(50);
     double usualRate = rates[63];
