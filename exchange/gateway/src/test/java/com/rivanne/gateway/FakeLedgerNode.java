@@ -28,6 +28,11 @@ final class FakeLedgerNode {
   /** The replica still answers, but no longer learns of settled epochs. */
   boolean stale;
 
+  /** The replica confirms no read. */
+  boolean follower;
+
+  int pageCount;
+
   private final List<Reader> readers = new ArrayList<>();
   private long settledEpoch;
 
@@ -77,7 +82,8 @@ final class FakeLedgerNode {
             .schedule(TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs()), () -> sendPage(request));
         answerIfSettled();
       } else {
-        new SettledEpochResponse(message.requestId(), !stale, -1, settledEpoch, EpochHash.INITIAL)
+        new SettledEpochResponse(
+                message.requestId(), !stale && !follower, -1, settledEpoch, EpochHash.INITIAL)
             .send(connection);
       }
     }
@@ -113,6 +119,7 @@ final class FakeLedgerNode {
               ? new NetsPosition(from.epoch(), firms[6] + 1)
               : NetsPosition.atStartOf(from.epoch() + 1);
       EpochSlice slice = new EpochSlice(from.epoch(), rows.toByteArray(), null);
+      pageCount++;
       new NetsPage(request.requestId(), List.of(slice), next, settledEpoch).send(connection);
     }
   }

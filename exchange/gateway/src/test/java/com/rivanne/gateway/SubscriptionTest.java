@@ -36,6 +36,22 @@ class SubscriptionTest {
   }
 
   @Test
+  void shouldReadNetsFromEachNewLedgerLeader() {
+    client.subscribeFromNow(FIRM_ONE);
+    fixture.runForMs(10);
+    for (FakeLedgerNode leader : fixture.ledgerNodes) {
+      fixture.ledgerNodes.forEach(node -> node.follower = !node.equals(leader));
+      fixture.runEpochs(50);
+      fixture.ledgerNodes.forEach(node -> node.pageCount = 0);
+      fixture.runEpochs(3);
+
+      assertThat(fixture.ledgerNodes).allMatch(node -> (node.pageCount == 0) == node.follower);
+    }
+
+    assertThat(client.nets).isEqualTo(FakeLedgerNode.selectNets(FIRM_ONE, 0, fixture.settledEpoch));
+  }
+
+  @Test
   void shouldNotMissTheNextRequestWhenLeaderCrashesBeforeConfirmingSubscription() {
     fixture.simulator.getNetwork().blockTraffic(0, GatewayFixture.GATEWAY_ID);
     client.subscribeFromNow(FIRM_ONE);

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Nets one epoch across shards, one delta at a time as they arrive. Not thread-safe.
@@ -44,21 +45,28 @@ public final class EpochAccumulator {
    * result does not depend on the order in which deltas were added.
    */
   public List<byte[]> buildChunks(int chunkBytes, int shardCount) {
+    List<byte[]> chunks = new ArrayList<>();
+    buildChunks(chunkBytes, shardCount, chunks::add);
+    return chunks;
+  }
+
+  /** Passes each of the same chunks to {@code consumer} as soon as it is packed. */
+  public void buildChunks(int chunkBytes, int shardCount, Consumer<byte[]> consumer) {
     FirmRows rows = sortByFirm();
     RowPacker packer = new RowPacker(rows, shardCount, maxInstrumentId);
-    List<byte[]> chunks = new ArrayList<>();
     int startFirm = rows.findNextFirm(0);
     while (startFirm < rows.getEndFirm()) {
       int endFirm = rows.findChunkEnd(startFirm, chunkBytes / ROW_BYTES);
-      chunks.add(
+      byte[] chunk =
           hasSplitPosition || rows.hasWideCash(startFirm, endFirm)
               ? rows.encodeRows(startFirm, endFirm)
-              : packer.packRows(startFirm, endFirm));
+              : packer.packRows(startFirm, endFirm);
+      // The parts of split positions can cancel out.
+      if (chunk.length > 0) {
+        consumer.accept(chunk);
+      }
       startFirm = rows.findNextFirm(endFirm);
     }
-    // The parts of split positions can cancel out.
-    chunks.removeIf(chunk -> chunk.length == 0);
-    return chunks;
   }
 
   private void sumCash(ByteReader reader) {

@@ -144,6 +144,19 @@ public final class Ledger {
     return violation;
   }
 
+  /** Checks the applied chunks now, so that closing a large epoch does not stall the event loop. */
+  public void checkStagedChunks() {
+    staged.checkChunks();
+  }
+
+  /**
+   * Uses {@code check} for the next closing record, if it covers exactly the bytes of the applied
+   * chunks. The state after that record is the same either way.
+   */
+  public void offerCheck(RowCheck check) {
+    staged.offerCheck(check);
+  }
+
   private void extendDigest() {
     DaySchedule schedule = getCalendar().schedule();
     digest = BitMixer.extendDigest(digest, settledEpoch);
@@ -165,7 +178,8 @@ public final class Ledger {
         staged.addChunk(chunk.rows());
         yield null;
       }
-      case LedgerEntry.Close close -> closeEpoch(getStagedEpoch(term, close.epoch()), close);
+      case LedgerEntry.Close close ->
+          closeEpoch(getStagedEpoch(term, close.epoch()).checkChunks(), close);
       case LedgerEntry.ChangeCredentials change -> {
         change.changes().forEach(credentials::applyChange);
         yield null;
@@ -265,7 +279,7 @@ public final class Ledger {
         : new StagedEpoch(term, epoch);
   }
 
-  private @Nullable String closeEpoch(StagedEpoch rows, LedgerEntry.Close close) {
+  private @Nullable String closeEpoch(RowCheck rows, LedgerEntry.Close close) {
     staged = new StagedEpoch(0, 0);
     String violation = findDiscontinuity(close);
     if (violation == null) {
@@ -283,7 +297,7 @@ public final class Ledger {
             range.shard(),
             totals.addFills(range.fillCount(), range.digest(), range.lastFillTerm()));
       }
-      hash = rows.computeHash(hash, close.fillRanges());
+      hash = rows.computeHash(hash, settledEpoch, close.fillRanges());
       EpochSummary summary = new EpochSummary(hash, close.fillRanges());
       epochConsumer.accept(
           new SettledEpoch(settledEpoch, rows.getUnpackedChunks(), rows.getChunks(), summary));

@@ -1,31 +1,15 @@
 package com.rivanne.settlement;
 
-import com.rivanne.cluster.EpochHash;
-import com.rivanne.cluster.ledger.FillRange;
-import com.rivanne.cluster.ledger.NetsReader;
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.ListCodec;
-import com.rivanne.codec.MalformedDataException;
-import com.rivanne.codec.Sha256;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The chunks that one leader has committed for an epoch that is not closed yet. Each chunk is
- * summed and hashed when it is added, so closing a large epoch does not stall the event loop.
- */
+/** The chunks that one leader has committed for an epoch that is not closed yet. */
 final class StagedEpoch {
   private final long term;
   private final long epoch;
   private final List<byte[]> chunks = new ArrayList<>();
-  private final List<byte[]> unpackedChunks = new ArrayList<>();
-  private final RowSums sums = new RowSums();
-  private final MessageDigest rowsHash = Sha256.createDigest();
-  private @Nullable String encodingError;
+  // Covers a prefix of the chunks.
+  private RowCheck check = new RowCheck();
 
   StagedEpoch(long term, long epoch) {
     this.term = term;
@@ -44,51 +28,20 @@ final class StagedEpoch {
     return List.copyOf(chunks);
   }
 
-  List<byte[]> getUnpackedChunks() {
-    return List.copyOf(unpackedChunks);
-  }
-
   void addChunk(byte[] chunk) {
     chunks.add(chunk);
-    try {
-      byte[] rows = PackedRows.unpackAndSumRows(chunk, sums);
-      if (rows.length == 0) {
-        throw new MalformedDataException("it has no rows");
-      }
-      unpackedChunks.add(rows);
-      rowsHash.update(rows);
-    } catch (MalformedDataException exception) {
-      encodingError = "chunk " + (chunks.size() - 1) + " is malformed: " + exception.getMessage();
+  }
+
+  /** Adopts {@code candidate} if it covers exactly the staged chunks. */
+  void offerCheck(RowCheck candidate) {
+    if (candidate.hasChunks(chunks)) {
+      check = candidate;
     }
   }
 
-  /** Returns why the chunks are not the rows that {@code close} describes, or null if they are. */
-  @Nullable String findViolation(LedgerEntry.Close close) {
-    if (encodingError != null) {
-      return encodingError;
-    }
-    if (chunks.size() != close.chunkCount()) {
-      return chunks.size() + " chunks are staged, expected " + close.chunkCount();
-    }
-    OptionalInt asset = sums.findUnbalancedAsset();
-    if (asset.isPresent()) {
-      return (asset.getAsInt() == NetsReader.CASH ? "cash" : "instrument " + asset.getAsInt())
-          + " does not sum to zero";
-    }
-    long digest = sums.getDigest();
-    long expectedDigest = close.fillRanges().stream().mapToLong(FillRange::digest).sum();
-    return digest == expectedDigest
-        ? null
-        : "the rows have digest " + digest + ", but the fills have digest " + expectedDigest;
-  }
-
-  /** Returns the epoch's link in the hash chain. Call once, after the last chunk. */
-  EpochHash computeHash(EpochHash previousHash, List<FillRange> fillRanges) {
-    ByteWriter input = new ByteWriter();
-    previousHash.writeTo(input);
-    input.writeLong(epoch);
-    input.writeBytes(rowsHash.digest());
-    ListCodec.writeList(input, fillRanges, FillRange::writeTo);
-    return EpochHash.readFrom(new ByteReader(Sha256.createDigest().digest(input.toByteArray())));
+  /** Returns the check, extended to all staged chunks. */
+  RowCheck checkChunks() {
+    chunks.subList(check.getChunkCount(), chunks.size()).forEach(check::addChunk);
+    return check;
   }
 }

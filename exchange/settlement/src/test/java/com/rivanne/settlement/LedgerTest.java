@@ -148,6 +148,28 @@ class LedgerTest {
   }
 
   @Test
+  void shouldReachSameHashWithOfferedCheck() {
+    Ledger follower = new Ledger(epoch -> {});
+    applyEntries(follower, 1, entries);
+
+    applyEntries(ledger, 1, List.of(buyerChunk, sellerChunk));
+    ledger.offerCheck(checkChunks(buyerChunk, sellerChunk));
+
+    assertThat(ledger.applyEntry(1, close)).isNull();
+    assertThat(ledger.getHash()).isEqualTo(follower.getHash());
+  }
+
+  @Test
+  void shouldIgnoreOfferedCheckOfOtherChunks() {
+    LedgerEntry otherSellerChunk = createEpoch(new TestVenue(1), 1, 3).get(1);
+
+    applyEntries(ledger, 1, List.of(buyerChunk, otherSellerChunk));
+    ledger.offerCheck(checkChunks(buyerChunk, sellerChunk));
+
+    assertThat(ledger.applyEntry(1, close)).contains("the rows have digest");
+  }
+
+  @Test
   void shouldChainHashToEarlierEpochs() {
     assertThat(computeSecondHash(2)).isEqualTo(computeSecondHash(2));
     assertThat(computeSecondHash(2)).isNotEqualTo(computeSecondHash(3));
@@ -172,6 +194,14 @@ class LedgerTest {
     assertThat(ledger.getSettledEpoch()).isZero();
     assertThat(settledEpochs).isEmpty();
     assertThat(applyEntries(ledger, 1, entries)).as("the valid epoch afterwards").isNull();
+  }
+
+  private static RowCheck checkChunks(LedgerEntry... chunks) {
+    RowCheck check = new RowCheck();
+    for (LedgerEntry chunk : chunks) {
+      check.addChunk(((Chunk) chunk).rows().clone());
+    }
+    return check;
   }
 
   private static EpochHash computeSecondHash(int firstSellFirm) {

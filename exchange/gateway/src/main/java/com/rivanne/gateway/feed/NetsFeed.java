@@ -42,10 +42,13 @@ final class NetsFeed {
   // Bounds the mean number of socket writes per epoch to sessions that had no part in it.
   private static final int IDLE_NOTICES_PER_EPOCH = 128;
 
+  private static final int LEADER_POLL_INTERVAL_TICKS = 30;
+
   private final LoopContext context;
   private final LedgerPoller headPoller;
   private final LedgerPoller catchUpPoller;
   private final LedgerPoller archivePoller;
+  private final LedgerPoller leaderPoller;
   private final DeferredTask catchUpTask;
   private final PageScheduler<NetsCursor> pageScheduler =
       new PageScheduler<>(
@@ -61,12 +64,14 @@ final class NetsFeed {
   private final NetsReader rows = new NetsReader();
   private @Nullable NetsPosition head;
   private long newestFilterVersion;
+  private long tickCount;
 
   NetsFeed(LoopContext context) {
     this.context = context;
     headPoller = new LedgerPoller(context);
     catchUpPoller = new LedgerPoller(context);
     archivePoller = new LedgerPoller(context);
+    leaderPoller = new LedgerPoller(context);
     catchUpTask = new DeferredTask(context.loop(), this::pollCatchUpPage);
     cursorsByFirm = new SubscriberIndex<>(context.cluster().firmCount(), new NetsCursor[0]);
     headPoller.requestSettledEpoch(this::startHead);
@@ -123,6 +128,10 @@ final class NetsFeed {
     headPoller.onTick();
     catchUpPoller.onTick();
     archivePoller.onTick();
+    leaderPoller.onTick();
+    if (++tickCount % LEADER_POLL_INTERVAL_TICKS == 0) {
+      leaderPoller.redirectToLeader(headPoller);
+    }
   }
 
   private void startHead(long settledEpoch) {

@@ -1,6 +1,8 @@
 package com.rivanne.gateway.ledger;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.ledger.CredentialsCopy;
 import com.rivanne.cluster.ledger.CredentialsResponse;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerPoller {
   private static final int MAX_WAIT_MS = 300;
   private static final int RESPONSE_TIMEOUT_TICKS = 5;
+  // The leader settles each epoch first, but cannot send the pages of every loop of a large
+  // cluster.
+  private static final int MAX_LOOPS_ON_LEADER = 12;
 
   private final EventLoop loop;
   private final ClusterConfig cluster;
@@ -66,8 +71,9 @@ public final class LedgerPoller {
         new SettledEpochRequest(++lastRequestId),
         response -> response instanceof SettledEpochResponse settled && settled.confirmed(),
         response -> {
-          // Staying with the leader would put the pages of every gateway on one node.
-          replicaIndex = loop.getRandom().nextInt(links.length);
+          if (!shouldReadFromLeader()) {
+            replicaIndex = loop.getRandom().nextInt(links.length);
+          }
           callback.accept(((SettledEpochResponse) response).settledEpoch());
         });
   }
@@ -106,6 +112,23 @@ public final class LedgerPoller {
         response -> callback.accept((CredentialsResponse) response));
   }
 
+  /**
+   * Unless the cluster is large, finds the ledger's leader and has {@code reader} ask it from then
+   * on. An unreachable leader never answers, so {@code reader} then stays with its replica.
+   */
+  public void redirectToLeader(LedgerPoller reader) {
+    if (isIdle() && shouldReadFromLeader()) {
+      replicaIndex = reader.replicaIndex;
+      requestSettledEpoch(
+          _ -> {
+            if (reader.replicaIndex != replicaIndex) {
+              reader.replicaIndex = replicaIndex;
+              reader.sendRequest();
+            }
+          });
+    }
+  }
+
   public void cancelRequest() {
     pending = null;
   }
@@ -114,6 +137,11 @@ public final class LedgerPoller {
     if (pending != null && ++waitingTicks >= RESPONSE_TIMEOUT_TICKS) {
       selectNextReplica();
     }
+  }
+
+  private boolean shouldReadFromLeader() {
+    return cluster.getNodes(Role.GATEWAY).stream().mapToInt(NodeConfig::eventLoopCount).sum()
+        <= MAX_LOOPS_ON_LEADER;
   }
 
   private void startRequest(

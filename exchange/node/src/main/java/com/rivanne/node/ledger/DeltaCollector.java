@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks what a majority of each shard has sealed, fetches each delta, folds it into its epoch
@@ -22,13 +23,16 @@ import java.util.TreeMap;
 final class DeltaCollector {
   private final LedgerContext context;
   private final EpochProposer proposer;
+  private final Runnable onBuildProgress;
   private final List<SealHistory> historiesByShard = new ArrayList<>();
   // The highest epoch that any replica of each shard has reported.
   private final long[] reportedEpochs;
   // The unsettled epochs in which some replica has reported fills.
   private final NavigableMap<Long, PendingEpoch> pendingEpochs = new TreeMap<>();
 
-  DeltaCollector(LedgerContext context, Ledger ledger, EpochProposer proposer) {
+  DeltaCollector(
+      LedgerContext context, Ledger ledger, EpochProposer proposer, Runnable onBuildProgress) {
+    this.onBuildProgress = onBuildProgress;
     this.context = context;
     this.proposer = proposer;
     reportedEpochs = new long[context.links().getShardCount()];
@@ -100,17 +104,24 @@ final class DeltaCollector {
       if (!pending.hasAllDeltas()) {
         return;
       }
-      proposer.closeThrough(entry.getKey(), pending.listRanges(), pending::buildChunks);
+      proposer.closeThrough(
+          entry.getKey(), pending.listRanges(), pending.startBuild(onBuildProgress));
     }
     if (sealedEpoch > proposer.getClosedEpoch()) {
-      proposer.closeThrough(sealedEpoch, List.of(), List::of);
+      proposer.closeThrough(sealedEpoch, List.of(), null);
     }
     PendingEpoch next = pendingEpochs.get(sealedEpoch + 1);
     if (next != null
         && next.hasAllDeltas()
         && Arrays.stream(reportedEpochs).allMatch(epoch -> epoch > sealedEpoch)) {
-      next.prepareChunks();
+      next.startBuild(onBuildProgress);
     }
+  }
+
+  /** Returns the build of an unsettled epoch, or null if it has none. */
+  @Nullable EpochBuild findBuild(long epoch) {
+    PendingEpoch pending = pendingEpochs.get(epoch);
+    return pending == null ? null : pending.findBuild();
   }
 
   void discardThrough(long settledEpoch) {

@@ -3,17 +3,14 @@ package com.rivanne.node.ledger;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.LedgerEntry;
-import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns complete epochs into log entries on the netting worker, and proposes the entries in order
- * within a window of unapplied bytes. Owned by the ledger's event loop for one term.
+ * Proposes the chunks and closing records of complete epochs in order, within a window of unapplied
+ * bytes. Owned by the ledger's event loop for one term.
  */
 final class EpochProposer {
   // A leader with over 4 MiB committed but not applied counts as unhealthy and hands over, which
@@ -23,20 +20,20 @@ final class EpochProposer {
 
   private record Proposal(long index, int byteCount) {}
 
+  private record ClosedEpoch(
+      long previousEpoch, long epoch, List<FillRange> fillRanges, @Nullable EpochBuild build) {}
+
   private final Queue<Proposal> unappliedProposals = new ArrayDeque<>();
+  private final Queue<ClosedEpoch> unproposedEpochs = new ArrayDeque<>();
   private final Replica replica;
-  private final EventLoop loop;
-  private final Executor nettingWorker;
   private final long term;
-  private final Queue<byte[]> payloads = new ArrayDeque<>();
+  private byte @Nullable [] nextPayload;
   private long unappliedBytes;
   private long closedEpoch;
   private boolean stopped;
 
-  EpochProposer(LedgerContext context, Replica replica, long settledEpoch) {
+  EpochProposer(Replica replica, long settledEpoch) {
     this.replica = replica;
-    this.loop = context.loop();
-    this.nettingWorker = context.nettingWorker();
     this.term = replica.getTerm();
     this.closedEpoch = settledEpoch;
   }
@@ -49,40 +46,28 @@ final class EpochProposer {
   /**
    * Closes {@code epoch} and the epochs without fills before it.
    *
-   * @param chunks runs on the netting worker, on which all the epoch's deltas are already queued
+   * @param build null if {@code epoch} has no fills either
    */
-  void closeThrough(long epoch, List<FillRange> fillRanges, Supplier<List<byte[]>> chunks) {
-    long previousEpoch = closedEpoch;
+  void closeThrough(long epoch, List<FillRange> fillRanges, @Nullable EpochBuild build) {
+    unproposedEpochs.add(new ClosedEpoch(closedEpoch, epoch, fillRanges, build));
     closedEpoch = epoch;
-    nettingWorker.execute(
-        () -> {
-          List<byte[]> entries = new ArrayList<>();
-          for (byte[] rows : chunks.get()) {
-            entries.add(new LedgerEntry.Chunk(epoch, rows).toPayload());
-          }
-          entries.add(
-              new LedgerEntry.Close(previousEpoch, epoch, entries.size(), fillRanges).toPayload());
-          loop.execute(
-              () -> {
-                payloads.addAll(entries);
-                proposeEntries();
-              });
-        });
   }
 
-  /** Proposes queued entries. Some stay queued during a handover, which may fail. */
+  /** Proposes the entries that are ready. Some stay queued during a handover, which may fail. */
   void proposeEntries() {
-    while (!stopped
-        && replica.getTerm() == term
-        && !payloads.isEmpty()
-        && unappliedBytes < MAX_UNAPPLIED_BYTES) {
-      long index = replica.proposeEntry(payloads.element());
-      if (index == Replica.NOT_PROPOSED) {
+    while (!stopped && replica.getTerm() == term && unappliedBytes < MAX_UNAPPLIED_BYTES) {
+      byte[] payload = nextPayload != null ? nextPayload : pollPayload();
+      if (payload == null) {
         return;
       }
-      int byteCount = payloads.remove().length;
-      unappliedProposals.add(new Proposal(index, byteCount));
-      unappliedBytes += byteCount;
+      long index = replica.proposeEntry(payload);
+      if (index == Replica.NOT_PROPOSED) {
+        nextPayload = payload;
+        return;
+      }
+      nextPayload = null;
+      unappliedProposals.add(new Proposal(index, payload.length));
+      unappliedBytes += payload.length;
     }
   }
 
@@ -94,5 +79,21 @@ final class EpochProposer {
 
   void stopProposing() {
     stopped = true;
+  }
+
+  private byte @Nullable [] pollPayload() {
+    ClosedEpoch closed = unproposedEpochs.peek();
+    if (closed == null) {
+      return null;
+    }
+    EpochBuild build = closed.build();
+    if (build != null && !build.isDrained()) {
+      return build.pollPayload();
+    }
+    unproposedEpochs.remove();
+    int chunkCount = build == null ? 0 : build.getChunkCount();
+    return new LedgerEntry.Close(
+            closed.previousEpoch(), closed.epoch(), chunkCount, closed.fillRanges())
+        .toPayload();
   }
 }

@@ -6,6 +6,8 @@ import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.DivergenceException;
 import com.rivanne.settlement.Ledger;
+import com.rivanne.settlement.LedgerEntry;
+import com.rivanne.settlement.RowCheck;
 import com.rivanne.settlement.SealQuorum;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.DeferredTask;
@@ -31,20 +33,22 @@ final class LedgerLeader implements SettlementLink.Listener {
   private final DeltaCollector collector;
   private final ScheduleRunner scheduleRunner;
   private final DeferredTask advanceTask;
+  private final Runnable resumeApply;
   private long cutEpoch;
   private long nextCutAtNs;
   private boolean checkingRollback;
   private boolean stopped;
 
   /** Every entry of earlier terms must have been applied to {@code ledger}. */
-  LedgerLeader(LedgerContext context, Replica replica, Ledger ledger) {
+  LedgerLeader(LedgerContext context, Replica replica, Ledger ledger, Runnable resumeApply) {
+    this.resumeApply = resumeApply;
     this.loop = context.loop();
     this.links = context.links();
     this.replica = replica;
     this.ledger = ledger;
     term = replica.getTerm();
-    proposer = new EpochProposer(context, replica, ledger.getSettledEpoch());
-    collector = new DeltaCollector(context, ledger, proposer);
+    proposer = new EpochProposer(replica, ledger.getSettledEpoch());
+    collector = new DeltaCollector(context, ledger, proposer, this::onBuildProgress);
     scheduleRunner = new ScheduleRunner(context, replica, ledger);
     advanceTask = new DeferredTask(loop, this::advanceSettlement);
     cutEpoch = ledger.getSettledEpoch();
@@ -69,6 +73,20 @@ final class LedgerLeader implements SettlementLink.Listener {
     stopped = true;
     proposer.stopProposing();
     links.detachListener();
+  }
+
+  /**
+   * Gives the ledger the check of the chunks that {@code close} follows, so that it need not check
+   * them on the loop. Returns false while that check runs, and calls {@code resumeApply}
+   * afterwards.
+   */
+  boolean offerCheck(LedgerEntry.Close close) {
+    EpochBuild build = collector.findBuild(close.epoch());
+    RowCheck check = build == null ? null : build.findCheck();
+    if (check != null) {
+      ledger.offerCheck(check);
+    }
+    return build == null || check != null;
   }
 
   void onEntryApplied(long index) {
@@ -158,6 +176,13 @@ final class LedgerLeader implements SettlementLink.Listener {
         cutEpoch - ledger.getSettledEpoch() <= CLOSING_STEP_EPOCHS ? CLOSING_STEP_EPOCHS : 1;
     return Math.clamp(
         ledger.getCalendar().schedule().closeEpoch(), cutEpoch + 1, cutEpoch + stepEpochs);
+  }
+
+  private void onBuildProgress() {
+    if (!stopped) {
+      proposer.proposeEntries();
+      resumeApply.run();
+    }
   }
 
   private void advanceSettlement() {

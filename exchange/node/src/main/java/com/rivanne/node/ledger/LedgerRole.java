@@ -45,6 +45,7 @@ public final class LedgerRole implements StateMachineFactory {
         new LedgerContext(
             loop,
             nettingWorker,
+            host.createWorker(node.name() + "-check", WorkerKind.DEDICATED),
             new SettlementLinks(loop, config),
             new GatewayProber(loop),
             ledgerConfig,

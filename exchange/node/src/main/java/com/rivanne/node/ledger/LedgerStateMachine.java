@@ -39,6 +39,7 @@ final class LedgerStateMachine implements StateMachine {
   private final NetsService netsService;
   private final Replica replica;
   private final LedgerWorkers workers;
+  private final ApplyDelay applyDelay;
   private final LedgerStore store;
   private final Ledger ledger;
   private final CredentialService credentials;
@@ -56,6 +57,7 @@ final class LedgerStateMachine implements StateMachine {
     this.netsService = netsService;
     this.replica = replica;
     workers = new LedgerWorkers(context.loop(), replica, this::resumeApply);
+    applyDelay = new ApplyDelay(context.loop(), context.config(), this::resumeApply);
     store = new LedgerStore(retainedFiles, context.config(), workers);
     if (state == null) {
       ledger = new Ledger(this::storeEpoch);
@@ -90,6 +92,11 @@ final class LedgerStateMachine implements StateMachine {
                     replica.getLeaderId(),
                     ledger.getSettledEpoch(),
                     ledger.getHash())));
+  }
+
+  /** Notes that a reader waits for an epoch that this replica has not settled. */
+  void onReaderWaiting() {
+    applyDelay.endDelay();
   }
 
   /** Reads a page on a worker. Calls back on the loop, unless the state machine stops first. */
@@ -142,16 +149,21 @@ final class LedgerStateMachine implements StateMachine {
 
   @Override
   public boolean applyEntry(long index, long term, ByteReader payload) {
-    suspended = store.isWriteQueueFull();
+    LedgerEntry entry = LedgerEntry.readFrom(payload);
+    boolean isProposer = leader != null && leader.getTerm() == term;
+    suspended = store.isWriteQueueFull() || !prepareEntry(term, entry);
     if (suspended) {
       return false;
     }
     long previousEpoch = ledger.getSettledEpoch();
     boolean wasRebuilding = ledger.isRebuilding();
-    String violation = ledger.applyEntry(term, LedgerEntry.readFrom(payload));
+    String violation = ledger.applyEntry(term, entry);
+    if (!isProposer) {
+      ledger.checkStagedChunks();
+    }
     if (violation != null) {
       // Only the proposer is at fault. It stops, and the next leader nets the epoch again.
-      if (leader != null && leader.getTerm() == term) {
+      if (isProposer) {
         throw new DivergenceException(violation);
       }
       LOGGER.error("Ledger entry {} of term {}: {}", index, term, violation);
@@ -161,6 +173,7 @@ final class LedgerStateMachine implements StateMachine {
     }
     if (ledger.getSettledEpoch() > previousEpoch) {
       store.applyCalendar(ledger.getCalendar());
+      applyDelay.onEpochSettled();
       netsService.onEpochSettled();
       if (leader != null && leader.getTerm() == term) {
         leader.onEpochSettled();
@@ -174,15 +187,17 @@ final class LedgerStateMachine implements StateMachine {
 
   @Override
   public void onLeadershipChange() {
+    applyDelay.endDelay();
     if (replica.isLeader() && ledger.isRebuilding()) {
       LOGGER.warn("Settlement waits for 'rivanne recover' after epoch {}", getSettledEpoch());
     }
     boolean canSettle = replica.isLeader() && !ledger.isRebuilding();
     if (leader != null && (!canSettle || replica.getTerm() != leader.getTerm())) {
       stopLeader();
+      resumeApply();
     }
     if (leader == null && canSettle) {
-      leader = new LedgerLeader(context, replica, ledger);
+      leader = new LedgerLeader(context, replica, ledger, this::resumeApply);
       leader.startLeading();
     }
   }
@@ -250,6 +265,8 @@ final class LedgerStateMachine implements StateMachine {
 
   @Override
   public void onStop() {
+    suspended = false;
+    applyDelay.endDelay();
     workers.stop();
     stopLeader();
     netsService.stopServing();
@@ -258,6 +275,14 @@ final class LedgerStateMachine implements StateMachine {
   @Override
   public void closeFiles() {
     store.closeFiles();
+  }
+
+  /** Returns whether {@code entry} can be applied now. If not, {@link #resumeApply} follows. */
+  private boolean prepareEntry(long term, LedgerEntry entry) {
+    if (leader != null && leader.getTerm() == term) {
+      return !(entry instanceof LedgerEntry.Close close) || leader.offerCheck(close);
+    }
+    return netsService.hasWaitingReader() || !applyDelay.delayEntry(entry);
   }
 
   private void stopLeader() {

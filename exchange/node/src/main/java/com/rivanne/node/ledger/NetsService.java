@@ -54,6 +54,10 @@ final class NetsService implements Acceptor {
     sessions.forEach(session -> session.connection.close());
   }
 
+  boolean hasWaitingReader() {
+    return sessions.stream().anyMatch(session -> session.waitingRequest != null);
+  }
+
   void onEpochSettled() {
     sessions.forEach(Session::answerIfReady);
   }
@@ -155,6 +159,9 @@ final class NetsService implements Acceptor {
                     ? Math.min(request.maxWaitMs(), SLOW_NODE_MAX_WAIT_MS)
                     : request.maxWaitMs());
         waitTimer = loop.schedule(maxWaitNs, this::onWaitTimeout);
+        if (stateMachine != null) {
+          stateMachine.onReaderWaiting();
+        }
       }
       answerIfReady();
     }

@@ -19,10 +19,9 @@ final class PendingEpoch {
   private final Map<Integer, FillRange> rangesByShard = new TreeMap<>();
   private final Map<Integer, DeltaFetch> fetchesByShard = new TreeMap<>();
   private long fillCount;
-  private boolean buildRequested;
+  private @Nullable EpochBuild build;
   // Used only by the netting worker.
   private final EpochAccumulator accumulator = new EpochAccumulator();
-  private @Nullable List<byte[]> chunks;
 
   PendingEpoch(LedgerContext context, long epoch) {
     this.context = context;
@@ -78,30 +77,22 @@ final class PendingEpoch {
     if (fetchesByShard.containsKey(shard)
         && source.hasDelta(epoch, Objects.requireNonNull(rangesByShard.get(shard)))) {
       fetchesByShard.remove(shard);
-      buildRequested = false;
-      context
-          .nettingWorker()
-          .execute(
-              () -> {
-                chunks = null;
-                accumulator.addDelta(shard, nets);
-              });
+      build = null;
+      context.nettingWorker().execute(() -> accumulator.addDelta(shard, nets));
     }
   }
 
-  /** Has the worker prepare the result of {@link #buildChunks} for the deltas so far. */
-  void prepareChunks() {
-    if (!buildRequested) {
-      buildRequested = true;
-      context.nettingWorker().execute(this::buildChunks);
+  /** Returns the build of the deltas so far, and starts it unless an earlier call has. */
+  EpochBuild startBuild(Runnable onProgress) {
+    if (build == null) {
+      build = new EpochBuild(context, epoch, onProgress);
+      int chunkBytes = context.config().chunkBytes();
+      build.startWorkers(consumer -> accumulator.buildChunks(chunkBytes, shardCount, consumer));
     }
+    return build;
   }
 
-  /** Call on the netting worker. */
-  List<byte[]> buildChunks() {
-    if (chunks == null) {
-      chunks = accumulator.buildChunks(context.config().chunkBytes(), shardCount);
-    }
-    return chunks;
+  @Nullable EpochBuild findBuild() {
+    return build;
   }
 }

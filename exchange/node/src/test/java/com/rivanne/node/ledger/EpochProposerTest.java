@@ -27,10 +27,20 @@ class EpochProposerTest {
     EventLoop loop = simulator.startClient(1).getEventLoop(0);
     var context =
         new LedgerContext(
-            loop, Runnable::run, null, null, LedgerConfig.DEFAULT, List.of(), new UUID(0, 1), null);
-    EpochProposer proposer = new EpochProposer(context, createLeader(), 0);
+            loop,
+            Runnable::run,
+            _ -> {},
+            null,
+            null,
+            LedgerConfig.DEFAULT,
+            List.of(),
+            new UUID(0, 1),
+            null);
+    EpochProposer proposer = new EpochProposer(createLeader(), 0);
 
-    proposer.closeThrough(1, List.of(), () -> Collections.nCopies(300, new byte[16 << 10]));
+    EpochBuild build = new EpochBuild(context, 1, proposer::proposeEntries);
+    build.startWorkers(Collections.nCopies(300, new byte[16 << 10])::forEach);
+    proposer.closeThrough(1, List.of(), build);
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(countProposedBytes()).isBetween(1, HANDOVER_BACKLOG_BYTES);
 
