@@ -51,7 +51,11 @@ final class LocalState {
     if (hardState.damaged()) {
       trust = Trust.DAMAGED;
     } else {
-      trust = hardState.trustedLineageId() == config.lineageId() ? Trust.TRUSTED : Trust.SUSPECT;
+      // No quorum would fence a sole voter's boot after the node has run on another machine.
+      boolean canResume =
+          hardState.trustedLineageId() == config.lineageId()
+              && !hardState.membership().hasSoleVoter(config.localId());
+      trust = canResume ? Trust.TRUSTED : Trust.SUSPECT;
     }
     mayCreateGroup = hardState.mayCreateGroup();
     membership = hardState.membership();

@@ -43,6 +43,29 @@ class SoleVoterTest {
   }
 
   @Test
+  void shouldNotLeadOnItsFirstMachineAfterTheGroupGrewOnAnother() {
+    MemoryDisk firstMachine = cluster.disks[0];
+    cluster.hosts[0].killProcess();
+    cluster.disks[0] = new MemoryDisk(3);
+    cluster.disks[0].restoreImage(firstMachine.captureImage());
+    cluster.startNode(0);
+    cluster.placeGroups(List.of(0, 1, 2));
+    cluster.runUntilStable();
+    cluster.commitValues(5);
+
+    cluster.cutPower(0);
+    firstMachine.restartProcess();
+    cluster.disks[0] = firstMachine;
+    cluster.simulator.getNetwork().isolateHost(0);
+    cluster.startNode(0);
+    cluster.runUntilStable();
+
+    assertThat(cluster.findLeaderIds()).hasSize(1).doesNotContain(0);
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.assertReplicasConverge();
+  }
+
+  @Test
   void shouldGrowToNodesThatWerePlacedWhileItWasDown() {
     cluster.cutPower(0);
     cluster.placeGroups(List.of(0, 1, 2));
