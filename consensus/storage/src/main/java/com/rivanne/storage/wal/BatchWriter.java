@@ -6,6 +6,7 @@ import com.rivanne.storage.Checksums;
 import com.rivanne.storage.StorageException;
 import com.rivanne.storage.StorageFile;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class BatchWriter implements AutoCloseable {
   private volatile LogTail tail;
   private boolean mustEndSegment;
   private StorageFile file;
+  private LongConsumer syncListener = _ -> {};
 
   BatchWriter(
       SegmentFiles files,
@@ -46,6 +48,11 @@ final class BatchWriter implements AutoCloseable {
   /** Returns the location after the durable batches. Thread-safe. */
   LogTail getTail() {
     return tail;
+  }
+
+  /** {@code listener} gets the sequence number of each further batch once that is durable. */
+  void setSyncListener(LongConsumer listener) {
+    syncListener = listener;
   }
 
   int getBatchBytes() {
@@ -105,6 +112,7 @@ final class BatchWriter implements AutoCloseable {
       eraseFailedBatch(e);
       throw e;
     }
+    syncListener.accept(tail.sequence());
     body.clear();
 
     for (Segment segment : releasedSegments) {

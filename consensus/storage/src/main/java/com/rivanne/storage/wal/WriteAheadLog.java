@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The log that all Raft groups of a node share. Thread-safe.
@@ -34,7 +33,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final List<Submission> batchSubmissions = new ArrayList<>();
   private long lineageId;
   // Set before the first submission, which publishes it to the writer.
-  private @Nullable SyncRecord syncRecord;
+  private boolean isLineageBatchDue;
 
   private WriteAheadLog(
       Executor writer,
@@ -82,17 +81,23 @@ public final class WriteAheadLog implements AutoCloseable {
   /**
    * Notes every further batch in {@code record}. Call it before any submission.
    *
+   * <p>A killed process can leave one unrecorded batch on another copy of the log, under the number
+   * that this process uses first. That batch therefore holds only the lineage.
+   *
    * @return the ID of the earlier processes' lineage if the log has all that they synced, and
    *     otherwise a new one
    */
   public long joinLineage(SyncRecord record) {
-    syncRecord = record;
-    if (!record.isComplete(lineageId, getLastSequence())) {
+    long lastSequence = batchWriter.getTail().sequence() - 1;
+    if (!record.isComplete(lineageId, lastSequence)) {
       lineageId = record.startLineage();
-      WalAppender appender = createAppender(Runnable::run);
-      appender.appendLineage(lineageId);
-      appender.submitRecords(() -> {});
     }
+    record.recordBatch(lastSequence);
+    batchWriter.setSyncListener(record::recordBatch);
+    isLineageBatchDue = true;
+    WalAppender appender = createAppender(Runnable::run);
+    appender.appendLineage(lineageId);
+    appender.submitRecords(() -> {});
     return lineageId;
   }
 
@@ -149,17 +154,14 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
-  private long getLastSequence() {
-    return batchWriter.getTail().sequence() - 1;
-  }
-
   private void requestReplacement() {
     replacementRequested.set(true);
     enqueueSubmission(new Submission(new ByteWriter(), Runnable::run, () -> {}));
   }
 
   private void writeBatch() {
-    int availableCount = incompleteCount.get();
+    int availableCount = isLineageBatchDue ? 1 : incompleteCount.get();
+    isLineageBatchDue = false;
     while (batchSubmissions.size() < availableCount
         && batchWriter.getBatchBytes() < MAX_BATCH_BYTES) {
       Submission submission = queuedSubmissions.remove();
@@ -169,9 +171,6 @@ public final class WriteAheadLog implements AutoCloseable {
     batchWriter.commitBatch();
     if (replacementRequested.getAndSet(false)) {
       batchWriter.replaceSegments();
-    }
-    if (syncRecord != null) {
-      syncRecord.recordBatch(getLastSequence());
     }
     for (Submission submission : batchSubmissions) {
       submission.loop().execute(submission.completion());

@@ -2,13 +2,21 @@ package com.rivanne.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.storage.SyncRecord;
 import com.rivanne.testkit.disk.MemoryDisk;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LineageTest {
   private static final WalConfig CONFIG = new WalConfig(512, 2048);
 
   private final MemoryDisk disk = new MemoryDisk(1);
+  private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
   void shouldContinueAfterItsFirstSegmentIsRecycled() {
@@ -61,6 +69,44 @@ class LineageTest {
     disk.restoreImage(original);
 
     assertThat(runProcess(disk, 0)).isNotEqualTo(lineageId);
+  }
+
+  /** Each of the original's processes is killed after its first sync, before it records that. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void shouldEndOnADiskWithUnrecordedBatchesAfterACopyHasBeenExtended(int killedProcessCount) {
+    ByteBuffer memory = ByteBuffer.allocate(SyncRecord.BYTES);
+    long lineageId = runQueuedProcess(disk, memory, /* isKilled= */ false);
+    var copy = new MemoryDisk(2);
+    copy.restoreImage(disk.captureImage());
+    for (int index = 0; index < killedProcessCount; index++) {
+      assertThat(runQueuedProcess(disk, memory, /* isKilled= */ true)).isEqualTo(lineageId);
+    }
+
+    long copyLineageId = runQueuedProcess(copy, memory, /* isKilled= */ false);
+
+    assertThat(runQueuedProcess(disk, memory, /* isKilled= */ false)).isNotEqualTo(copyLineageId);
+  }
+
+  /** Returns the lineage of a process that submits a hard state before its writer first runs. */
+  private long runQueuedProcess(MemoryDisk machine, ByteBuffer memory, boolean isKilled) {
+    machine.restartProcess();
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    try (WriteAheadLog log =
+        WriteAheadLog.open(machine.getRoot(), CONFIG, tasks::add, Runnable::run).log()) {
+      long lineageId = log.joinLineage(new SyncRecord(memory, random));
+      WalAppender appender = log.createAppender(Runnable::run);
+      appender.appendHardState(1, new byte[1]);
+      appender.submitRecords(() -> {});
+      byte[] recordBeforeSync = memory.array().clone();
+      do {
+        tasks.remove().run();
+      } while (!isKilled && !tasks.isEmpty());
+      if (isKilled) {
+        memory.put(0, recordBeforeSync);
+      }
+      return lineageId;
+    }
   }
 
   /** Returns the lineage of a process that syncs {@code batchCount} batches. */
