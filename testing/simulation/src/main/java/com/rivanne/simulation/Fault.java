@@ -60,5 +60,7 @@ enum Fault {
   /** The process runs for 10 ms of each 100. */
   THROTTLED_CPU,
   /** A node loses 5% of its packets, in both directions. */
-  PACKET_LOSS
+  PACKET_LOSS,
+  /** A matching node's maximum heap falls to at most 256 KiB, which its books may exceed. */
+  FULL_HEAP
 }

@@ -108,6 +108,7 @@ final class FaultInjector {
           EXCEEDED_QUOTA,
           ENTRIES_PARTITION ->
           hasDisk;
+      case FULL_HEAP -> node.getRole() == Role.MATCHING && node.isUp();
       default -> true;
     };
   }
@@ -149,6 +150,7 @@ final class FaultInjector {
       case DUPLICATE_PROCESS -> startDuplicate(node);
       case STALLED_DISK -> stallWorkers(host);
       case SLOW_DISK -> delaySyncs(host);
+      case FULL_HEAP -> limitHeap(host);
       case THROTTLED_CPU -> host.throttleCpu();
       case PACKET_LOSS -> losePackets(node);
       case PAUSE -> pauseHost(host);
@@ -185,6 +187,11 @@ final class FaultInjector {
   private Runnable delaySyncs(SimulatedHost host) {
     host.setSyncDelay(choices.drawDuration(50, 500));
     return () -> host.setSyncDelay(Duration.ZERO);
+  }
+
+  private Runnable limitHeap(SimulatedHost host) {
+    host.setMaxHeapBytes((long) choices.drawInt(16, 256) << 10);
+    return () -> host.setMaxHeapBytes(Long.MAX_VALUE);
   }
 
   private Runnable losePackets(SimulatedNode node) {
