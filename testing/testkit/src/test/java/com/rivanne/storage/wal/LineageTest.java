@@ -75,7 +75,7 @@ class LineageTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void shouldEndOnADiskWithUnrecordedBatchesAfterACopyHasBeenExtended(int killedProcessCount) {
-    ByteBuffer memory = ByteBuffer.allocate(SyncRecord.BYTES);
+    byte[] memory = new byte[SyncRecord.BYTES];
     long lineageId = runQueuedProcess(disk, memory, /* isKilled= */ false);
     var copy = new MemoryDisk(2);
     copy.restoreImage(disk.captureImage());
@@ -89,21 +89,21 @@ class LineageTest {
   }
 
   /** Returns the lineage of a process that submits a hard state before its writer first runs. */
-  private long runQueuedProcess(MemoryDisk machine, ByteBuffer memory, boolean isKilled) {
+  private long runQueuedProcess(MemoryDisk machine, byte[] memory, boolean isKilled) {
     machine.restartProcess();
     Queue<Runnable> tasks = new ArrayDeque<>();
     try (WriteAheadLog log =
         WriteAheadLog.open(machine.getRoot(), CONFIG, tasks::add, Runnable::run).log()) {
-      long lineageId = log.joinLineage(new SyncRecord(memory, random));
+      long lineageId = log.joinLineage(new SyncRecord(ByteBuffer.wrap(memory), random));
       WalAppender appender = log.createAppender(Runnable::run);
       appender.appendHardState(1, new byte[1]);
       appender.submitRecords(() -> {});
-      byte[] recordBeforeSync = memory.array().clone();
+      byte[] recordBeforeSync = memory.clone();
       do {
         tasks.remove().run();
       } while (!isKilled && !tasks.isEmpty());
       if (isKilled) {
-        memory.put(0, recordBeforeSync);
+        System.arraycopy(recordBeforeSync, 0, memory, 0, memory.length);
       }
       return lineageId;
     }
