@@ -97,3 +97,19 @@ The profile is flat: no method exceeds 7% of the handlers. A request touches abo
 result or report about 10 of its session, between system calls that evict them. Sorting a frame's reports by session was
 not built, because a frame holds about 15 reports for 43 sessions. Longer iterations would amortize those misses, and
 also the `send` and `recv` calls that take 41% of a loop.
+
+## Refusing by instrument
+
+A queue of 200 ms delayed the hot instrument's neighbors as long, and refused their orders too. The limit is now 20 ms, and
+applies only to instruments above their max-min fair share of the offered requests.
+
+| Option | Verdict |
+|---|---|
+| Let other instruments overtake the hot one | Not built: a session's requests for one shard are ordered |
+| 20 ms of the last second's best rate, doubled while the shard starves | With a round trip of 80 ms it went on refusing at half the capacity, because the measured rate had followed the offered one down |
+| The capacity is the best second since the limit started, and nothing is refused while less is offered | Chosen |
+| An earlier start | Not built: it would refuse the bursts and cold starts that `OverloadTest` holds. So the first 2 s of an overload delay the whole shard. |
+
+**Wrong guess: that the limit started at all on a fast shard.** The fixed limits of sessions and credentials stopped the queue's growth first,
+and it stayed at its longest. Their refusals now count as growth. The load generator hid the same fault: it postponed orders
+before the queue had grown for a second, so with `drop_refused_requests` it has four times the space.

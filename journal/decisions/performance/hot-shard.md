@@ -5,3 +5,50 @@
 `news` at 3M/s puts 1M/s on one instrument. The cluster served 2.5M/s, with a p99 of 12 s after 13 s. I expected that the hot leader
 shared its loop for too long. It did not: alone on its loop it served 0.82M/s, and `news` failed even at 2.4M/s. Each request took 1,180 ns
 there, and 500 ns on a follower.
+
+| Share of the leader's loop, 95% of `open` on one instrument | % |
+|---|---|
+| Entries and admission; ID lookups | 21; 21 |
+| Gateway sockets and TLS | 16 |
+| Order book; event log | 14; 10 |
+| Reports | 12 |
+| Raft; epochs | 1; 2 |
+
+The collapse feeds itself only a little: late cancels raised the ID lookups from 21 to 26%. The leader was simply too slow.
+
+## Taking work off the deciding thread
+
+Shares are those of the hot loop in one saturated profile each. The first row is from a 32-vCPU AMD EPYC machine, and the others from 12 CPUs of a
+busy Xeon with 8 shards. The state machine became cheaper meanwhile, which understates the gains.
+
+| Design | Sockets | Reports and results | Verdict |
+|---|---|---|---|
+| Before | 16% | 12%, without results | |
+| Other loops take over the gateway sockets (cb57e6c8) | 4% | | Kept |
+| Reports packed into one buffer, and routed after the entry (61aca9dd) | | 15% | Replaced. I had blamed the route lookups, but the time was spread over copying and packing. |
+| The state machine stores a row of words for its link, and the socket's loop packs the rows (b2f58c66) | | 8% | Kept. Without offloading, the same loop packs them. |
+| A follower sends the reports | | | Not built. Feeds belong to the leader's link, and followers apply late. |
+| Admission on another thread | | | Not built. It is a third of the leader, but reads the book and the history that the apply changes. This is the next step toward 2M/s. |
+
+A socket moves with `tryMoveToLoop`, as a gateway's sessions do, so the gateway sees no change of leader and resends nothing. Each socket
+goes to another loop, because `news` leaves none of them idle. Raft's two sockets stay, and take 3 to 7%.
+
+With the first version of both kept changes, `news` at 3M/s served 2.96M/s with a p99 of 1.7 s.
+
+## Giving the shard its loop in time
+
+| Cause of a delay | Seen | Change |
+|---|---|---|
+| Three samples of 40 ms | By design | Samples of 20 ms. In one run the moves began 30 ms after the first busy sample. |
+| A peer copied the plan in its next round | Up to 170 ms | It copies on arrival, within 10 ms. |
+| Earlier plans had emptied the token bucket | 3 s once, inferred from the 5.1 s between two plans | A hot shard on a shared loop has its own bucket. |
+| One sample without the shard's bytes restarted the detection | Only in a test | The mean since the first high sample counts. |
+
+## Without a gain
+
+| Trial | Result |
+|---|---|
+| A loop proposes for all its shards at most every 0.5 or 1 ms, switched every 4 s in `open` at 2.7M/s | The seconds had 420,000 to 470,000 packets without pacing, and 360,000 to 490,000 with it. Medians were 6.1 to 8.3 ms with all three. On that machine, a busy loop's iterations are already as long. |
+| At most 256 KiB of unapplied requests instead of 1 MiB, to keep their keys in the cache | `news` served 2.76 against 2.96M/s, though only that run was profiled. A smaller backlog makes smaller iterations, and Raft's writes rose to 6%. |
+| Removing Raft's allocation | Not built. Messages, entries and completions are under a tenth of a node's garbage. |
+| Spacing the log's syncs | Not built. At 2.7M/s and more, the logs wrote 34 to 38 B for a request, so at most 6 B are left to gain. |
