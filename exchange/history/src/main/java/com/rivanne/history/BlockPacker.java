@@ -172,8 +172,11 @@ final class BlockPacker {
     long[] linkMasks = links;
     int[] restated = restatedRows;
     int count = 0;
-    for (int index = 0; index < referenceCount; index++) {
-      int row = words.length - (index + 1) * EventRows.ROW_WORDS;
+    int lastRow = words.length - referenceCount * EventRows.ROW_WORDS;
+    int index = 0;
+    for (int row = words.length - EventRows.ROW_WORDS;
+        row >= lastRow;
+        row -= EventRows.ROW_WORDS, index++) {
       long source = words[row + EventRows.FIRM];
       int orderIndex = getOrderIndex(source);
       int known = table[orderIndex];
@@ -213,8 +216,11 @@ final class BlockPacker {
     long[] codeWords = codes;
     Arrays.fill(codeWords, 0, referenceCount / CODES_PER_WORD + 1, 0);
     int count = 0;
-    for (int index = 0; index < referenceCount; index++) {
-      int row = words.length - (index + 1) * EventRows.ROW_WORDS;
+    int lastRow = words.length - referenceCount * EventRows.ROW_WORDS;
+    int index = 0;
+    for (int row = words.length - EventRows.ROW_WORDS;
+        row >= lastRow;
+        row -= EventRows.ROW_WORDS, index++) {
       long source = words[row + EventRows.FIRM];
       int orderIndex = getOrderIndex(source);
       long code = LINKED + (long) (orderIndex >>> HistoryLayout.MAX_SEQUENCES_PER_BLOCK_LOG2);

@@ -3,11 +3,14 @@ package com.rivanne.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -25,12 +28,7 @@ class BlockPackerTest {
     List<String> expectedEvents = new ArrayList<>();
     byte[] block = packEvents(seed, event -> expectedEvents.add(formatEvent(event)));
 
-    List<String> decodedEvents = new ArrayList<>();
-    for (EventDecoder decoder = new EventDecoder(block); decoder.readNextEvent(); ) {
-      decodedEvents.add(formatEvent(decoder.getEvent()));
-    }
-
-    assertThat(decodedEvents).isEqualTo(expectedEvents);
+    assertThat(decodeEvents(block)).isEqualTo(expectedEvents);
     assertThat(BlockEncoder.resumeBlock(block, Long.MAX_VALUE).copyBlock()).isEqualTo(block);
   }
 
@@ -74,6 +72,29 @@ class BlockPackerTest {
     assertThat(packEvents(seed, _ -> {})).isEqualTo(firstBlock.get());
   }
 
+  @Test
+  void shouldPackTheLargestBlock() {
+    SplittableRandom random = new SplittableRandom(1);
+    EventRows rows = new EventRows();
+    rows.startBlock(1, 0);
+    Event event = new Event();
+    event.setType(EventType.REJECTED);
+    event.setRejection(Reason.UNKNOWN_ORDER, /* namesEarlierDay= */ false);
+    OrderRequest request = event.request.setAction(Action.REPLACE);
+    List<String> expectedEvents = new ArrayList<>();
+    while (event.sequence < OrderIndexes.OWN_COUNT) {
+      event.timeUs = ++event.sequence;
+      request.setFirm(random.nextInt()).setInstrumentId((int) event.sequence);
+      request.setPrice(random.nextLong()).setQuantity(random.nextLong());
+      request.getClientOrderId().setText("a%039d".formatted(event.sequence));
+      request.getOriginalClientOrderId().setText("b%039d".formatted(event.sequence));
+      rows.writeEvent(event);
+      expectedEvents.add(formatEvent(event));
+    }
+
+    assertThat(decodeEvents(rows.copyBlock())).isEqualTo(expectedEvents);
+  }
+
   /**
    * Replicas compare their stored bytes, so the choice of links and masks is part of the format.
    */
@@ -93,6 +114,14 @@ class BlockPackerTest {
     rows.startBlock(events.firstSequence, 0);
     events.generateBlock();
     return rows.copyBlock();
+  }
+
+  private static List<String> decodeEvents(byte[] block) {
+    List<String> decodedEvents = new ArrayList<>();
+    for (EventDecoder decoder = new EventDecoder(block); decoder.readNextEvent(); ) {
+      decodedEvents.add(formatEvent(decoder.getEvent()));
+    }
+    return decodedEvents;
   }
 
   private static String formatUse(Event event) {

@@ -16,7 +16,7 @@ public final class KeyPacker {
   private final char[] indexByFirm = new char[1 << SLOT_COUNT_LOG2];
   private final long[] firsts;
   private final long[] repeats;
-  private final WordColumn highBits;
+  private final long[] highBits;
   private final WordColumn characterWords;
   private final ByteWriter characters = new ByteWriter();
 
@@ -24,7 +24,7 @@ public final class KeyPacker {
   public KeyPacker(int capacity) {
     firsts = new long[capacity + WordPacker.PADDING_COUNT];
     repeats = new long[capacity + WordPacker.PADDING_COUNT];
-    highBits = new WordColumn(capacity);
+    highBits = new long[capacity + WordPacker.PADDING_COUNT];
     characterWords = new WordColumn(capacity * ClientOrderId.TEXT_WORD_COUNT);
   }
 
@@ -40,9 +40,9 @@ public final class KeyPacker {
     int repeatCount = splitKeys(keys.firms, keys.ids, start, end);
     int firstCount = end - start - repeatCount;
     target.writeVarLong(baseNumber);
-    encodeFirsts(keys, firstCount, baseNumber);
+    int wideCount = encodeFirsts(keys, firstCount, baseNumber);
     packer.packWords(firsts, firstCount, target);
-    highBits.drainWords(packer, target);
+    packer.packWords(highBits, wideCount, target);
     drainCharacters(packer, target);
     encodeRepeats(keys, start, repeatCount);
     packer.packWords(repeats, repeatCount, target);
@@ -86,10 +86,13 @@ public final class KeyPacker {
     return end - start - firstCount;
   }
 
-  private void encodeFirsts(Keys keys, int count, long baseNumber) {
+  /** Returns the number of wide ones. */
+  private int encodeFirsts(Keys keys, int count, long baseNumber) {
     int[] firms = keys.firms;
     long[] ids = keys.ids;
     long[] words = firsts;
+    long[] highWords = highBits;
+    int wideCount = 0;
     long previousText = IdWords.EMPTY;
     for (int first = 0; first < count; first++) {
       int index = (int) words[first];
@@ -100,13 +103,17 @@ public final class KeyPacker {
         value = addText(id, previousText, keys.words);
         previousText = id;
         word |= KeyList.TEXT_FLAG;
-      } else if (value >>> VALUE_BITS != 0) {
-        highBits.addWord(value >>> KeyList.WIDE_LOW_BITS);
-        value &= (1 << KeyList.WIDE_LOW_BITS) - 1;
-        word |= KeyList.WIDE_FLAG;
+      } else {
+        // All ones if the value does not fit.
+        long wideMask = -(value >>> VALUE_BITS) >> 63;
+        highWords[wideCount] = value >>> KeyList.WIDE_LOW_BITS;
+        wideCount -= (int) wideMask;
+        value &= ~(wideMask << KeyList.WIDE_LOW_BITS);
+        word |= KeyList.WIDE_FLAG & wideMask;
       }
       words[first] = word | (value << KeyList.VALUE_SHIFT);
     }
+    return wideCount;
   }
 
   private void encodeRepeats(Keys keys, int start, int count) {

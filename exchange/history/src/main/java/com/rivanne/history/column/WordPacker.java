@@ -26,6 +26,7 @@ public final class WordPacker {
 
   static final long HIGH_BIT_OF_EACH_BYTE = 0x8080_8080_8080_8080L;
 
+  private static final int GROUP_SIZE = PADDING_COUNT;
   private static final int SAMPLE_COUNT = 40;
 
   private final long[] patchIndexes = new long[MAX_COUNT + PADDING_COUNT];
@@ -46,7 +47,7 @@ public final class WordPacker {
     writeMask(base, target);
     writeMask(commonMask, target);
     writeBits(words, count, commonMask, target);
-    int patchCount = findPatches(words, count, ~commonMask, patchIndexes);
+    int patchCount = findPatches(words, count, ~commonMask);
     target.writeVarInt(patchCount);
     if (patchCount > 0) {
       writePatches(words, count, commonMask, patchCount, target);
@@ -100,17 +101,25 @@ public final class WordPacker {
     return -1L >>> Long.numberOfLeadingZeros(count);
   }
 
-  /** Lists the words with bits under {@code rareMask}, and counts them. The padding must be 0. */
-  private static int findPatches(long[] words, int count, long rareMask, long[] indexes) {
+  /**
+   * Lists the words with bits under {@code rareMask}, and counts them. The padding must be 0. It
+   * first lists the groups that have such a word, since a branch on each would be unpredictable.
+   */
+  private int findPatches(long[] words, int count, long rareMask) {
+    long[] groupStarts = patchWords;
+    int groupCount = 0;
+    for (int start = 0; start < count; start += GROUP_SIZE) {
+      long usedBits = words[start] | words[start + 1] | words[start + 2] | words[start + 3];
+      groupStarts[groupCount] = start;
+      groupCount += countNonZero(usedBits & rareMask);
+    }
+    long[] indexes = patchIndexes;
     int patchCount = 0;
-    for (int index = 0; index < count; index += 2) {
-      long first = words[index];
-      long second = words[index + 1];
-      if (((first | second) & rareMask) != 0) {
-        indexes[patchCount] = index;
-        patchCount += countNonZero(first & rareMask);
-        indexes[patchCount] = index + 1L;
-        patchCount += countNonZero(second & rareMask);
+    for (int group = 0; group < groupCount; group++) {
+      int start = (int) groupStarts[group];
+      for (int index = 0; index < GROUP_SIZE; index++) {
+        indexes[patchCount] = (long) start + index;
+        patchCount += countNonZero(words[start + index] & rareMask);
       }
     }
     return patchCount;
@@ -136,7 +145,7 @@ public final class WordPacker {
     writeBits(rareBits, patchCount, rareMask, target);
   }
 
-  /** Appends the bits under {@code mask}, with as many words in one store as fit. */
+  /** Appends the bits under {@code mask}, with two words in one store if they fit. */
   private static void writeBits(long[] words, int count, long mask, ByteWriter target) {
     for (int index = 0; index < PADDING_COUNT; index++) {
       words[count + index] = 0;
