@@ -29,7 +29,7 @@
 
   <build>
     <plugins>
-      <!-- Generates the codecs. -->
+      <!-- Generates the codecs, in its own JVM: a parallel build shares Maven's system properties. -->
       <plugin>
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
@@ -45,24 +45,18 @@
           <execution>
             <phase>generate-sources</phase>
             <goals>
-              <goal>java</goal>
+              <goal>exec</goal>
             </goals>
             <configuration>
-              <mainClass>uk.co.real_logic.sbe.SbeTool</mainClass>
-              <includeProjectDependencies>false</includeProjectDependencies>
+              <executable>${java.home}/bin/java</executable>
               <includePluginDependencies>true</includePluginDependencies>
               <sourceRoot>${project.build.directory}/generated-sources/sbe</sourceRoot>
-              <systemProperties>
-                <systemProperty>
-                  <key>sbe.output.dir</key>
-                  <value>${project.build.directory}/generated-sources/sbe</value>
-                </systemProperty>
-                <systemProperty>
-                  <key>sbe.validation.warnings.fatal</key>
-                  <value>true</value>
-                </systemProperty>
-              </systemProperties>
               <arguments>
+                <argument>-Dsbe.output.dir=${project.build.directory}/generated-sources/sbe</argument>
+                <argument>-Dsbe.validation.warnings.fatal=true</argument>
+                <argument>-classpath</argument>
+                <classpath/>
+                <argument>uk.co.real_logic.sbe.SbeTool</argument>
                 <argument>${project.basedir}/src/main/resources/rivanne-client-protocol.xml</argument>
               </arguments>
             </configuration>
