@@ -1,6 +1,5 @@
 package com.rivanne.storage;
 
-import java.security.SecureRandom;
 import java.util.List;
 
 /**
@@ -66,7 +65,7 @@ public interface Directory {
 
   /** Returns this machine's record for the write-ahead log of the node that owns this root. */
   default SyncRecord openSyncRecord() {
-    return SyncRecord.createTransient(new SecureRandom());
+    throw new UnsupportedOperationException("a view of a directory has no sync record");
   }
 
   /** Returns the free space of the underlying file system. */

@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,7 @@ public final class LocalDirectory implements Directory {
   @Override
   public SyncRecord openSyncRecord() {
     return syncRecordName == null
-        ? Directory.super.openSyncRecord()
+        ? SyncRecord.createTransient(new SecureRandom())
         : SyncRecordFiles.openRecord(SyncRecordFiles.getDefaultParent(), syncRecordName, path);
   }
 
