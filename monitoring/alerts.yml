@@ -1,4 +1,4 @@
-# Example rules for one cluster. docs/monitoring.md says what to do about each alert.
+# Example rules for one cluster. docs/operators/monitoring.md says what to do about each alert.
 groups:
   - name: rivanne
     rules:

@@ -1,4 +1,4 @@
-// Firm 1 sells to firm 2 over the binary protocol of docs/protocol.md, without any library.
+// Firm 1 sells to firm 2 over the binary protocol of docs/firms/protocol.md, without any library.
 // A production client would also reconnect, resend, and resume its subscription from a cursor.
 //
 // Usage: node trade.mjs CREDENTIAL_FILE

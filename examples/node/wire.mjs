@@ -1,4 +1,4 @@
-// The framing and encoding of docs/protocol.md.
+// The framing and encoding of docs/firms/protocol.md.
 
 /** @typedef {{templateId: number, block: Buffer, rest: Reader}} Message */
 

@@ -45,7 +45,7 @@ address, the process that was kept exited after the other had been killed. Each 
 A restart repaired each case.
 
 **An upgrade within 240 s of a day's opening**, with an archived day, answered FIX repeats without `PossResend` with `unknown: trading_day_required`. That follows from
-the [bound](../../docs/history.md#transact-times) for earlier releases.
+the [bound](../../docs/contributors/history.md#transact-times) for earlier releases.
 
 Not tried: a copy of a node in a restored cluster, release 0.3.0 as a control for two processes, and a false exit when a node returns after a `recover` without it.
 

@@ -5,7 +5,7 @@ A model that wrote none of these changes read the removed and altered lines from
 
 | Check | Verdict |
 |---|---|
-| `docs/guarantees.md` | No promise is weaker. "Defined behaviour" takes over known issues of 0.3.0, whose behaviour is unchanged. |
+| `docs/firms/guarantees.md` | No promise is weaker. "Defined behaviour" takes over known issues of 0.3.0, whose behaviour is unchanged. |
 | `scripts/mutants.toml` | None is removed. `recovered-ledger-stays-open` matched no code, which made the script exit. Repaired, and caught. |
 | Checkers and faults | Only additions. The simulator accepts a process's exit only as a superseded duplicate. |
 | `FixRandomizedCloseTest` | **Was looser:** over 20 resends excused `busy`, but the queue holds 64. Seeds 1 to 24 and 264 needed that only behind 1,167. Now over 44. |

@@ -11,7 +11,7 @@ scripts/benchmark-components Shard -p traffic=OPEN -p meanRequestsPerEntry=5,100
 
 ## Method
 
-Requests come from the [load generator](../../docs/load.md), with a new seed in each run. They are recorded
+Requests come from the [load generator](../../docs/operators/load.md), with a new seed in each run. They are recorded
 outside the timed section, against shards whose answers the generator verifies. A run is one JVM
 (G1, transparent huge pages, compact object headers). It fills the books, warms up on 2M requests
 and measures the next 2M.
@@ -78,7 +78,7 @@ if its first or last requests are not found afterwards.
 
 | Traffic | Store | Thread | Process |
 |---|---|---|---|
-| `OPEN` | [History](../../docs/history.md) | 172, 213, 200 | 270, 335, 285 |
+| `OPEN` | [History](../../docs/contributors/history.md) | 172, 213, 200 | 270, 335, 285 |
 | `OPEN` | RocksDB | 4980, 5242, 4946 | 5270, 5455, 5085 |
 | `RANDOM_IDS` | History | 339, 331, 359 | 495, 495, 595 |
 | `RANDOM_IDS` | RocksDB | 6871, 5135, 5343 | 7625, 5845, 5965 |

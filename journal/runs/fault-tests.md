@@ -1,6 +1,6 @@
 # Fault tests and simulation
 
-These runs were made before release 0.1.0 (`6b81d4e`), and describe that code. [Testing](../../docs/testing.md) has the method.
+These runs were made before release 0.1.0 (`6b81d4e`), and describe that code. [Testing](../../docs/contributors/testing.md) has the method.
 
 ## Real processes
 
@@ -28,7 +28,7 @@ matching nodes, on a virtual machine with 8 cores, 32 GiB of memory and a 32 GiB
 Times count from healing, and vary between machines. "Trading resumed" waits for the very orders that
 were sent at the healing; the 30 s limit accepts any later order too. The highest rate saturates such a
 machine. Ten of its runs repeat [seeds that failed](../decisions/testing/fault-testing.md#every-interface-on-the-final-code)
-without [flow control](../../docs/architecture.md#snapshots-and-catch-up). All other seeds were new.
+without [flow control](../../docs/contributors/architecture.md#snapshots-and-catch-up). All other seeds were new.
 
 ### Peak rates on 32 cores
 
@@ -107,4 +107,4 @@ At commit `4396505`, all 30 mutants were caught.
 - A run at 300,000 requests/s can fill 32 GiB of disk in 9 minutes.
 - Only [one run](scaling.md#faults-at-the-peak), of an earlier commit, has combined faults with 3,000,000 requests/s
   on separate machines.
-- Clients stay on a gateway that answers them but reaches no shard; see [guarantees](../../docs/guarantees.md#fault-model).
+- Clients stay on a gateway that answers them but reaches no shard; see [guarantees](../../docs/firms/guarantees.md#fault-model).

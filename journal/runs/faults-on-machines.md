@@ -7,7 +7,7 @@ election timeouts had not met a real network either.
 
 ## Promises and their evidence
 
-| [Promise](../../docs/guarantees.md#promises) | Evidence in these runs |
+| [Promise](../../docs/firms/guarantees.md#promises) | Evidence in these runs |
 |---|---|
 | P1: an accepted request survives, and a retry creates no second order | `DURABILITY`, `IDEMPOTENCE`; the power losses dropped unsynced writes |
 | P2: one order of fills for every reader, and no overfill | `MATCHING`, `STREAMS`, and the audit of all 197 replicas |

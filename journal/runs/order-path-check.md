@@ -1,7 +1,7 @@
 # The check of the rewritten order path
 
 After `c65f4d68`, log buffers, admission, gateway forwarding, election timeouts and client failover had changed, and nodes
-had gained a warm-up. This check of the [guarantees](../../docs/guarantees.md) was independent of those changes.
+had gained a warm-up. This check of the [guarantees](../../docs/firms/guarantees.md) was independent of those changes.
 
 ## Runs
 

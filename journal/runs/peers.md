@@ -3,7 +3,7 @@
 [Performance](../../docs/performance.md) has the current figures.
 
 The module `peer-benchmarks` runs Aeron Cluster 1.49.3 and SOFAJRaft 1.4.1 under the method of the
-[load generator](../../docs/load.md). The peers only replicate. Rivanne also encrypts, detects duplicates,
+[load generator](../../docs/operators/load.md). The peers only replicate. Rivanne also encrypts, detects duplicates,
 matches, stores history, reports fills and settles.
 
 ## Results at `d6281531`

@@ -13,7 +13,7 @@ acknowledgement p99 within the target of 10 ms.
 scripts/measure-burst open --rate 2400000
 ```
 
-The script starts a default cluster, runs [`load`](../../docs/load.md) and reports the resources used. That is
+The script starts a default cluster, runs [`load`](../../docs/operators/load.md) and reports the resources used. That is
 64 shards of 3 replicas, 5 ledger nodes, 2 gateways, 40,000 firms and 2,400 instruments, with fsync,
 TLS, snapshots and history on. The load is open loop over 256 connections and shares the machine.
 Latency counts from each request's scheduled time. `open` makes 0.95 fills per request. `--duration`
@@ -98,7 +98,7 @@ See also the [component benchmarks](component-benchmarks.md), the [peers](peers.
 scripts/measure-features controls 3600000 15 --seed 2
 ```
 
-| [Mode](../../docs/load.md#with-every-feature-in-use) | Achieved of 3.6M/s offered, M/s |
+| [Mode](../../docs/operators/load.md#with-every-feature-in-use) | Achieved of 3.6M/s offered, M/s |
 |---|---|
 | `plain` | 3.45, 3.43, 3.39 |
 | `controls`, in turn with `plain` | 2.58, 2.99, 2.64 |
@@ -125,7 +125,7 @@ RIVANNE_DURING_BURST='sleep 7; scripts/interrupt-node pause matching-2 2 &
 | 3 | 48 ms | 8.6 s | 1,390,635 | 16 epochs | 8, 8, 22 s |
 
 Steal was 278, 1,022 and 382 s.
-Partitions need the proxies of [`fault-test`](../../docs/testing.md#fault-tests), under which peak runs averaged 0.8 to 1.3M/s.
+Partitions need the proxies of [`fault-test`](../../docs/contributors/testing.md#fault-tests), under which peak runs averaged 0.8 to 1.3M/s.
 
 After a full burst, `scripts/interrupt-node wipe matching-2 1` under 300,000/s had the node up again with its
 7.6 GiB in 24, 21 and 20 s. Nothing was refused.

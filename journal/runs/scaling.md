@@ -19,11 +19,11 @@ the flow has moderate skew. Under `open`, one instrument and one firm take so mu
 The machines are virtual, with AMD EPYC cores on shared hosts. Steal time averaged 0.1 to 0.3 core for
 each, and speed varies between machines. Their traffic goes through tunnels in user space, which take
 about one core of each machine and drop packets at high rates. The idle round trip is about 2 ms.
-Every process therefore [limits its writes](../../docs/deployment.md#networks-that-limit-packets), so a quiet
+Every process therefore [limits its writes](../../docs/operators/deployment.md#networks-that-limit-packets), so a quiet
 connection waits up to about 100 ms for its turn in each direction. That is most of the median latency.
 
-Clusters come from [`deploy`](../../docs/deployment.md), with 64 shards, fsync and TLS. The
-[load](../../docs/load.md#several-hosts) runs for 10 s at a tenth of the rate before the burst of 90 s. *Moderate skew* is
+Clusters come from [`deploy`](../../docs/operators/deployment.md), with 64 shards, fsync and TLS. The
+[load](../../docs/operators/load.md#several-hosts) runs for 10 s at a tenth of the rate before the burst of 90 s. *Moderate skew* is
 `open` with `flow.firm_skew = 0.7` and `flow.instrument_skew = 0.5`. Rates are not exact maxima. Each row is one
 run with a new seed. [Performance](performance.md#separate-machines) has the scaling curves.
 
@@ -77,7 +77,7 @@ to four followers bind together. [Committing only digests](../decisions/settleme
 
 ## Faults at the peak
 
-One run of commit `88ac89b` at 3,000,000/s on 24 matching nodes, beside [`record`](../../docs/testing.md#any-cluster-any-faults).
+One run of commit `88ac89b` at 3,000,000/s on 24 matching nodes, beside [`record`](../../docs/contributors/testing.md#any-cluster-any-faults).
 Shard 0 had three nodes to itself. Before the faults, the median of the shards' p99 was 524 ms.
 
 | Fault | Orders | Median of the shards' p99 | Highest lag | Lag normal again |
@@ -130,5 +130,5 @@ with a small heap and without the optimizing compiler.
   several connections.
 - When a gateway's sessions move at 10M/s, scans of history took 0.4 cores of a matching node in the next ten seconds.
 - The load acts for all firms with one credential. A firm's own credential has
-  [smaller windows](../../docs/limits.md#fairness-between-credentials).
+  [smaller windows](../../docs/firms/limits.md#fairness-between-credentials).
 - Every gateway loop has a connection to every matching loop, so batches shrink as either multiplies.

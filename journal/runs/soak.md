@@ -38,7 +38,7 @@ All 539,992,345 requests were verified across 60 faults, and **no attempt was re
 - **Latency.** A second's p99 exceeded 500 ms only during the 15 pauses of `matching-1`, which cost an election
   timeout.
 - **Memory.** From minute 5, the live heap grows by 2.0 to 2.1 B per request on each matching node (least squares).
-  The [duplicate filters](../../docs/history.md#duplicate-detection) take 15 bits per ID. Ledger nodes stay under 180 MiB and
+  The [duplicate filters](../../docs/contributors/history.md#duplicate-detection) take 15 bits per ID. Ledger nodes stay under 180 MiB and
   gateways under 30 MiB.
 - **Rejoin.** The emptied node was `up` after 122 s under load, with about 15 GiB to copy.
 - **Collections.** The longest pause of a matching node under load was 239 ms, during that rejoin.

@@ -1,6 +1,6 @@
 /*
  * Membership changes of one group on four nodes, while one node at a time returns with an old disk.
- * See docs/consensus.md. Elections and handshakes are atomic here; recovery.pml covers their
+ * See docs/contributors/consensus.md. Elections and handshakes are atomic here; recovery.pml covers their
  * messages. Each leader appends one entry, so a log is a set of terms.
  *
  * Options:

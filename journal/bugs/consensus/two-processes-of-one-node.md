@@ -8,7 +8,7 @@ successor's host name to it. One process acknowledged an entry, and the other th
 **Cause.** A superseded boot that still ran could supersede its successor in turn, and was still trusted.
 
 **Fix.** Replicas spread the superseded boot IDs, and never accept one again; see rule 7 of
-[the recovery protocol](../../../docs/consensus.md#recovery-from-an-empty-or-old-disk). A retired process exits. Its restart is
+[the recovery protocol](../../../docs/contributors/consensus.md#recovery-from-an-empty-or-old-disk). A retired process exits. Its restart is
 an ordinary start from an old disk. The [peers' check](../deployment/successor-confirmed-by-peers.md) now runs at every start, so a copy
 does not displace a successor that they reach.
 

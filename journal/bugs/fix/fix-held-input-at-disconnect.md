@@ -28,4 +28,4 @@ after 0.15 s without held input, and after 1.15 s behind 6,300 requests. `FixDis
   protocol message. Logging on again with the remaining period instead would replace the period of a later Logon on another gateway.
 
 **Order across connections.** By reading, held requests can execute behind those of a new connection that resets the sequence numbers, as the requests of any connection that was taken over can. None executes
-twice, and no order across connections is promised. Ending the old session at the takeover would discard its mass cancel again. `docs/fix.md` states the effect.
+twice, and no order across connections is promised. Ending the old session at the takeover would discard its mass cancel again. `docs/firms/fix.md` states the effect.

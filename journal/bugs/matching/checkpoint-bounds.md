@@ -9,7 +9,7 @@ shard's table for good.
 **Fix.** A gateway gives each credential a window and a byte rate. The leader shares its slots, and slows swaps
 while disk space is low; refusing them would block the FIX Logons of firms that must cancel. From cluster version
 4, the table has a byte limit and a reserve for each credential, and reclaims the space of revoked ones.
-[Limits](../../../docs/limits.md) has the values.
+[Limits](../../../docs/firms/limits.md) has the values.
 
 **Tests.** `FloodIsolationTest` and `CheckpointTableTest`; the leader's two limits have none. **Cost.** A shard
 stores 64 MiB of values and the reserves, instead of 256 MiB.

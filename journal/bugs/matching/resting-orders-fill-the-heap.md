@@ -8,7 +8,7 @@ reached 70 MiB, all three replicas exited with `OutOfMemoryError`.
 **Cause.** The [heap limit](../storage/full-disk-refusals.md#the-heap) counted only ID filters. Books were not counted, nor were the copies that the encoding of a snapshot needs.
 
 **Fix.** `HeapBudget` adds the allocated arrays of the books, rounded to G1's regions, and the snapshots that can be saved at once. Above the
-[limit](../../../docs/recovery.md#a-full-heap), the node's shards refuse new orders as they do for filters. That alone would let one firm stop all others. So from
+[limit](../../../docs/operators/recovery.md#a-full-heap), the node's shards refuse new orders as they do for filters. That alone would let one firm stop all others. So from
 three quarters of it, a leader refuses only the firms that dominate its shard. It does so outside the log, so no entry or format changes.
 
 **Wrong guess.** Allocated memory alone seemed the safe measure. But arrays grow in steps and never shrink, so a node could stay above the limit without any

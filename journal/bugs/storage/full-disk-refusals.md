@@ -14,6 +14,6 @@ Found by a review of the journal (a model).
 ## The heap
 
 - **Cause.** Nothing bounded the Bloom filters of unarchived days, so a node would end with `OutOfMemoryError`, at every start.
-- **Fix.** A node adds up its filters and the outputs of their next merges. Above its [limit](../../../docs/recovery.md#a-full-heap), it tells its peers, and its shards refuse new orders as above. The reason is `disk_full`, because released clients fail on an unknown code.
+- **Fix.** A node adds up its filters and the outputs of their next merges. Above its [limit](../../../docs/operators/recovery.md#a-full-heap), it tells its peers, and its shards refuse new orders as above. The reason is `disk_full`, because released clients fail on an unknown code.
 - **Test.** `DiskRecoveryTest.shouldRefuseOrdersBeforeTheIdFiltersFillTheHeapOfOneReplica`. We did not fill a real heap.
 - **Cost.** One node with a small heap makes its shards refuse, until it is stopped. Cancels still add IDs. [Resting orders](../matching/resting-orders-fill-the-heap.md) were added later.

@@ -13,4 +13,4 @@ in a shard or in the ledger.
 
 **Test.** `DiskRecoveryTest.shouldSettleWithAFollowerThatLacksSpaceWhileTheOtherHasStalledHistoryWorkers`.
 
-**Cost.** One byte in each report. Settlement still waits until the worker counts as [stalled](../../../docs/recovery.md#stalled-and-failing-disks).
+**Cost.** One byte in each report. Settlement still waits until the worker counts as [stalled](../../../docs/operators/recovery.md#stalled-and-failing-disks).

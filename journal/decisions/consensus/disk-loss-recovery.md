@@ -5,7 +5,7 @@
 Raft assumes that a disk never forgets. A replica that returns empty, or restored from a backup, can
 vote twice in a term, acknowledge a deposed leader, and elect a leader that lacks committed entries.
 The starting design was "a trusted majority, or everyone", with random boot IDs, a handshake, and
-crash vectors on votes and acknowledgements. `docs/consensus.md` has the protocol as built. The
+crash vectors on votes and acknowledgements. `docs/contributors/consensus.md` has the protocol as built. The
 changes below came from working through its safety argument, not from a model checker. Spin checked
 the result later; see `model-checking.md`.
 

@@ -2,7 +2,7 @@
 
 Fourteen known issues had survived several attempts. Each was examined again from the code and its tests alone, with one question: is there an exact
 rule that ends it and weakens no other promise? For most of the following there are two runs that the venue cannot tell apart, and that need opposite answers.
-[Guarantees](../../../docs/guarantees.md#defined-behaviour) states the results, and each has a plain test.
+[Guarantees](../../../docs/firms/guarantees.md#defined-behaviour) states the results, and each has a plain test.
 
 | Case | Why no rule exists |
 |---|---|

@@ -15,7 +15,7 @@ repeat with it, and [the objection](../../bugs/fix/fix-step-between-connections.
 | The session's day | A Logon and an order that are delayed across the close join the new day, and `NonStopSession` would end |
 | `TradeDate` (75) names the day | A trading day has a number, and no date. Tag 7005 names it instead. |
 | Equal `TransactTime` alone | A request that was rejected as a duplicate has no event, and would execute on the next day |
-| **Equal `TransactTime`, and the firm's highest value at each close** | Chosen; [the rule](../../../docs/fix.md#repeats) |
+| **Equal `TransactTime`, and the firm's highest value at each close** | Chosen; [the rule](../../../docs/firms/fix.md#repeats) |
 
 **What the first design got wrong.**
 

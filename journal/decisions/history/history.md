@@ -54,7 +54,7 @@ runs with 10% random IDs: 331, 350 and 300 ns per request before, and 267, 294 a
 
 ## Open
 
-- The 100 ns budget is missed; `docs/history.md` has the figures. In that profile `writeVarLong` had
+- The 100 ns budget is missed; `docs/contributors/history.md` has the figures. In that profile `writeVarLong` had
   13% of samples and the benchmark's own loop 15%.
 - Random IDs cost about 500 ns more, and 0.27% of them are false positives. Leaving rising IDs out of
   the filters would help mixed traffic, but a firm that turns to random IDs would then read the disk

@@ -1,6 +1,6 @@
 # Changed tests and checkers
 
-Every line of an existing test, fixture, checker, model, mutant or of `docs/guarantees.md` that was removed or changed between `0979fb3c` and
+Every line of an existing test, fixture, checker, model, mutant or of `docs/firms/guarantees.md` that was removed or changed between `0979fb3c` and
 `fd390942` was reviewed by an independent reviewer (a model), by reading. Changes that only follow a signature or a format are not listed.
 One seed became an expected failure. No other was removed or changed, and no limit of `fault-test`.
 

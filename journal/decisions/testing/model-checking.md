@@ -50,4 +50,4 @@ each report leaves 907,146 states, and 2.8 million for five replicas.
   so the model has one.
 - A correct `trust` is safe although it skips the handshake.
 - Any number of empty disks of three is safe: the group halts. Two old disks of three lose a
-  committed entry, as `docs/consensus.md` warns.
+  committed entry, as `docs/contributors/consensus.md` warns.

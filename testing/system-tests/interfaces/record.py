@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Trades and reads through HTTP, FIX and the CLI, and records every answer. See docs/testing.md."""
+"""Trades and reads through HTTP, FIX and the CLI, and records every answer. See docs/contributors/testing.md."""
 
 import argparse
 import csv

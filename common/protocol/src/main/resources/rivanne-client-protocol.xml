@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The protocol between a client and a gateway. docs/protocol.md gives the framing, the code
+<!-- The protocol between a client and a gateway. docs/firms/protocol.md gives the framing, the code
      tables and the rules of a session. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.rivanne.protocol.sbe"
                    id="21078" version="2" byteOrder="littleEndian">

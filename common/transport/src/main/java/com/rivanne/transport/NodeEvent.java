@@ -5,7 +5,8 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 
 /**
- * What a node reports in its event log. docs/monitoring.md lists the fields of each. Thread-safe.
+ * What a node reports in its event log. docs/operators/monitoring.md lists the fields of each.
+ * Thread-safe.
  */
 public enum NodeEvent {
   NODE_STARTED,

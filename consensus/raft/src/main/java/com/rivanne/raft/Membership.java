@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * The replicas of a group. It is not a log entry: like the term, it is part of the hard state, and
- * a replica adopts any newer one that it receives. See {@code docs/consensus.md}.
+ * a replica adopts any newer one that it receives. See {@code docs/contributors/consensus.md}.
  *
  * @param term the term of the leader that created it
  * @param version rises with every change; 0 marks a guess of a replica with empty storage

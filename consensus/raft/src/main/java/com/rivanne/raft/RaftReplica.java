@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * and then reads the state that it cares about. Effects leave through {@link RaftOutput}.
  *
  * <p>Beyond Raft's guarantees, no committed entry is lost while at most a minority of the replicas
- * at a time runs on empty or rolled-back storage; see {@code docs/consensus.md}. An {@link
- * IllegalStateException} reports a violated invariant, after which the replica must not be used.
+ * at a time runs on empty or rolled-back storage; see {@code docs/contributors/consensus.md}. An
+ * {@link IllegalStateException} reports a violated invariant, after which the replica must not be
+ * used.
  */
 public final class RaftReplica {
   public static final int NO_LEADER = -1;

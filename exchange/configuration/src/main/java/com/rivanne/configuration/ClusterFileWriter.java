@@ -34,7 +34,7 @@ public final class ClusterFileWriter {
   private static String formatFile(Deployment deployment) {
     ClusterConfig config = deployment.config();
     return """
-      # A Rivanne cluster; see docs/deployment.md. Every machine needs a copy of this file.
+      # A Rivanne cluster; see docs/operators/deployment.md. Every machine needs a copy of it.
       version = %s
       cluster_id = "%s"
 
@@ -47,10 +47,10 @@ public final class ClusterFileWriter {
       election_timeout_ms = %s
       # New orders are refused once a majority of a group has less free disk space than this.
       min_free_disk_mib = %s
-      # Set to true only where no disk is ever restored from a backup; see docs/recovery.md.
+      # Set to true only if no disk is ever restored from a backup; see docs/operators/recovery.md.
       trust_restarted_disk = %s
 
-      # Rises with each change of the matching nodes or of shards[].replicas; see docs/topology.md.
+      # Rises with each change of matching nodes or shards[].replicas; see docs/operators/topology.md.
       revision = %s
 
       # The first replica is the preferred leader. cluster-instruments.csv lists the instruments.

@@ -78,7 +78,7 @@ public record RestoreRecord(
     DurableFiles.writeFile(
         directory.getRestoreFile(),
         """
-        # Identifies the restore of this directory's data; see docs/recovery.md. Do not edit it.
+        # Identifies the restore of this directory; see docs/operators/recovery.md. Do not edit it.
         version = %s
         restore_id = "%016x"
         backup_id = "%016x"

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 
 /**
  * The FIX port of a gateway. Each FIX session is an ordinary client of that gateway, with the token
- * of its Logon, so authorization and limits are the gateway's. See {@code docs/fix.md}.
+ * of its Logon, so authorization and limits are the gateway's. See {@code docs/firms/fix.md}.
  */
 public final class FixServer {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);

@@ -12,8 +12,9 @@ import com.rivanne.history.layout.HistoryLayout;
 import java.util.Arrays;
 
 /**
- * Packs {@link EventRows} into a block of version 4, which docs/history.md describes. {@link
- * BlockUnpacker} is its inverse. A thread's shards share one instance, which so stays in its cache.
+ * Packs {@link EventRows} into a block of version 4, which docs/contributors/history.md describes.
+ * {@link BlockUnpacker} is its inverse. A thread's shards share one instance, which so stays in its
+ * cache.
  *
  * <p>Each pass is a short loop over arrays in local variables, which the compiler keeps in
  * registers, and avoids the branches that depend on the order of events.

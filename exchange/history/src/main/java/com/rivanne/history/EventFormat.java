@@ -3,7 +3,10 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
-/** The header of event blocks, and the tags and amounts of version 1. See docs/history.md. */
+/**
+ * The header of event blocks, and the tags and amounts of version 1. See
+ * docs/contributors/history.md.
+ */
 final class EventFormat {
   static final int VARINT_VERSION = 1;
   static final int PACKED_VERSION = 2;

@@ -1,6 +1,9 @@
 package com.rivanne.history;
 
-/** The columns of a packed block, in stored order. docs/history.md describes the format. */
+/**
+ * The columns of a packed block, in stored order. docs/contributors/history.md describes the
+ * format.
+ */
 enum LegacyBlockColumn {
   /** One for each event but a fill. */
   KIND,

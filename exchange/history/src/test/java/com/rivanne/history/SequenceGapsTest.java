@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each new shard stands for one copy of the same backup. */
 class SequenceGapsTest {
   private static final Instant FIRST_RESTORE = Instant.parse("2027-03-01T00:00:00Z");
-  // What a shard assigns in an hour at the rate that docs/recovery.md allows, less block padding.
+  // What a shard assigns in an hour at the rate that docs/operators/recovery.md allows, less block
+  // padding.
   private static final long SEQUENCES_PER_HOUR = 3600L * 250_000 - 1024;
   private static final long LEGACY_RESTORE_FLAG = 1L << 62;
 

@@ -39,7 +39,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The cases of docs/matching.md and docs/controls.md that the comparison with a model omits. */
+/**
+ * The cases of docs/firms/matching.md and docs/operators/controls.md that the comparison with a
+ * model omits.
+ */
 class ControlsTest {
   private TestShard shard = new TestShard();
 

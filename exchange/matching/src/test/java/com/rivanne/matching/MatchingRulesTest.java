@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One example for each rule of docs/matching.md. */
+/** One example for each rule of docs/firms/matching.md. */
 class MatchingRulesTest {
   private TestShard shard = new TestShard();
 

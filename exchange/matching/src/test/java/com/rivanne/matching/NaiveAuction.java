@@ -4,7 +4,7 @@ import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import java.util.List;
 
-/** The price rule of docs/auctions.md, step by step over a plain list of orders. */
+/** The price rule of docs/firms/auctions.md, step by step over a plain list of orders. */
 final class NaiveAuction {
   private NaiveAuction() {}
 

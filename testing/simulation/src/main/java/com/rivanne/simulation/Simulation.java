@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a whole cluster's production code under a workload and faults. The seed decides the
- * topology, the requests, the faults and every interleaving. See {@code docs/testing.md}.
+ * topology, the requests, the faults and every interleaving. See {@code
+ * docs/contributors/testing.md}.
  */
 public final class Simulation {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(6);

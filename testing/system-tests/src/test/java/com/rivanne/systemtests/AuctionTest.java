@@ -33,7 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The examples of docs/auctions.md through each kind of client. Each test has its own symbol. */
+/**
+ * The examples of docs/firms/auctions.md through each kind of client. Each test has its own symbol.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class AuctionTest {
   private Path directory;

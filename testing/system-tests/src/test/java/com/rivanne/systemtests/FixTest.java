@@ -146,7 +146,7 @@ class FixTest extends UpFixture {
     return order;
   }
 
-  /** Uses the settings that docs/fix.md gives. */
+  /** Uses the settings that docs/firms/fix.md gives. */
   private SocketInitiator startInitiator(ClientCredential credential, List<Address> addresses)
       throws Exception {
     Path trustStore = directory.resolve("rivanne.p12");
@@ -155,7 +155,7 @@ class FixTest extends UpFixture {
           .store(stream, TRUST_STORE_PASSWORD.toCharArray());
     }
     String text =
-        Files.readString(Path.of("../../docs/fix.md"))
+        Files.readString(Path.of("../../docs/firms/fix.md"))
             .split("```(ini)?\n", -1)[2]
             .replace("TOKEN", credential.token())
             .replace("rivanne.p12", trustStore.toString())

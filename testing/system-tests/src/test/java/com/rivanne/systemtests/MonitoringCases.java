@@ -104,7 +104,7 @@ abstract class MonitoringCases {
                 .map(node -> cluster.readMonitoringPage(node, "/metrics").body())
                 .collect(Collectors.joining()));
 
-    assertThat(findMetricNames(Files.readString(Path.of("../../docs/monitoring.md"))))
+    assertThat(findMetricNames(Files.readString(Path.of("../../docs/operators/monitoring.md"))))
         .isEqualTo(exportedNames);
     assertThat(findMetricNames(Files.readString(Path.of("../../monitoring/alerts.yml"))))
         .isNotEmpty()

@@ -21,7 +21,7 @@ import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The procedures of docs/recovery.md, on real processes. */
+/** The procedures of docs/operators/recovery.md, on real processes. */
 class RecoveryProcedureTest extends UpFixture {
   private static final int TRADE_COUNT = 10;
 

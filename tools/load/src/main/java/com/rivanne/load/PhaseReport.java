@@ -1,6 +1,6 @@
 package com.rivanne.load;
 
-/** The figures of one phase. docs/load.md defines each. */
+/** The figures of one phase. docs/operators/load.md defines each. */
 public record PhaseReport(
     String phase,
     double durationS,

@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
 
 /**
  * Restarts the groups in which a majority has lost its data, each from its most complete replica,
- * but only if no settled epoch can change. See docs/recovery.md. Not for use on an event loop.
+ * but only if no settled epoch can change. See docs/operators/recovery.md. Not for use on an event
+ * loop.
  */
 public final class MajorityRecovery {
   private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;

@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the operator's steps for a group that has lost its majority; docs/recovery.md describes
- * the procedure. Owned by the event loop.
+ * Serves the operator's steps for a group that has lost its majority; docs/operators/recovery.md
+ * describes the procedure. Owned by the event loop.
  */
 final class RecoveryService implements ConnectionHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);

@@ -1,2 +1,2 @@
-/** Trading phases, auctions and volatility interruptions; see docs/auctions.md. */
+/** Trading phases, auctions and volatility interruptions; see docs/firms/auctions.md. */
 package com.rivanne.matching.auction;

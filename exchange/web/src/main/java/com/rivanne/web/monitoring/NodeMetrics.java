@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Defines a node's metrics, as docs/monitoring.md lists them. None names a firm. Thread-safe. */
+/**
+ * Defines a node's metrics, as docs/operators/monitoring.md lists them. None names a firm.
+ * Thread-safe.
+ */
 final class NodeMetrics {
   private static final double NANOSECONDS_PER_SECOND = 1e9;
 

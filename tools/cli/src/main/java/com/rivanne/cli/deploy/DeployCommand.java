@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "deploy",
     description = {
       "Create a cluster for a list of hosts, with a bundle of files for each node.",
-      "Connects to no host; see docs/deployment.md."
+      "Connects to no host; see docs/operators/deployment.md."
     })
 public final class DeployCommand extends ClusterCommand {
   @Parameters(

@@ -58,7 +58,7 @@ public final class RecoverCommand extends ClusterCommand {
   private static void checkPlan(RecoveryPlan plan) {
     if (!plan.refusals().isEmpty()) {
       throw new CommandException(
-          "recovery could revise a settled epoch; see docs/recovery.md:\n  "
+          "recovery could revise a settled epoch; see docs/operators/recovery.md:\n  "
               + String.join("\n  ", plan.refusals()));
     }
     if (plan.survivors().isEmpty() && !plan.continuesRebuild()) {

@@ -83,7 +83,9 @@ public final class ScheduleCommand {
       name = "set",
       description = "Replace the schedule. Instruments enter the phase that it prescribes for now.")
   static final class SetCommand extends LedgerCommand {
-    @Parameters(paramLabel = "FILE", description = "The schedule, as TOML; see docs/schedule.md.")
+    @Parameters(
+        paramLabel = "FILE",
+        description = "The schedule, as TOML; see docs/operators/schedule.md.")
     Path file = Path.of("");
 
     @Override

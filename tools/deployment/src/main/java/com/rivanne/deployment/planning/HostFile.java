@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** Reads a CSV host list; docs/deployment.md describes its columns. */
+/** Reads a CSV host list; docs/operators/deployment.md describes its columns. */
 public final class HostFile {
   private static final String HOST = "host";
   private static final String ROLE = "role";

@@ -5,7 +5,9 @@ import static com.rivanne.load.workload.Settings.checkWeights;
 
 import java.util.Map;
 
-/** The composition of a phase's requests. Maps hold relative weights; see docs/load.md. */
+/**
+ * The composition of a phase's requests. Maps hold relative weights; see docs/operators/load.md.
+ */
 public record Flow(
     double firmSkew,
     double instrumentSkew,

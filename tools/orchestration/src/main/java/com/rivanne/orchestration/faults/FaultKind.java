@@ -2,7 +2,7 @@ package com.rivanne.orchestration.faults;
 
 import java.util.Locale;
 
-/** The faults that {@code fault-test} injects. docs/testing.md describes each. */
+/** The faults that {@code fault-test} injects. docs/contributors/testing.md describes each. */
 public enum FaultKind {
   KILL,
   RESTART,

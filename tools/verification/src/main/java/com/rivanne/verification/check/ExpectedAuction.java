@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prices an auction for the checkers of the simulation and the fault tests, from docs/auctions.md
- * and with no code of the shard.
+ * Prices an auction for the checkers of the simulation and the fault tests, from
+ * docs/firms/auctions.md and with no code of the shard.
  */
 public final class ExpectedAuction {
   private final List<Interest> orders = new ArrayList<>();

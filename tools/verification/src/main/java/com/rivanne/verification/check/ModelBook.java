@@ -23,7 +23,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A naive order book for one instrument, written from docs/matching.md and docs/auctions.md. */
+/**
+ * A naive order book for one instrument, written from docs/firms/matching.md and
+ * docs/firms/auctions.md.
+ */
 final class ModelBook {
   // Each in priority order.
   private final List<ModelOrder> bids = new ArrayList<>();

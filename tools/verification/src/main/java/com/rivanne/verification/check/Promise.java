@@ -1,6 +1,6 @@
 package com.rivanne.verification.check;
 
-/** What a record is checked against. docs/guarantees.md states each promise in full. */
+/** What a record is checked against. docs/firms/guarantees.md states each promise in full. */
 public enum Promise {
   /** P1: an accepted request is never lost. */
   DURABILITY,
