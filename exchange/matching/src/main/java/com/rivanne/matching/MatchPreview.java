@@ -65,11 +65,8 @@ final class MatchPreview {
       limitPrice = band == null ? OrderBook.getLimitPrice(request) : band.getLimitPrice(request);
     }
     bandLimitPrice = limitPrice;
-    if (book.hasRanges() && canTrade(request, book)) {
-      limitPrice =
-          markets
-              .getMarket(request.getInstrumentId())
-              .restrictLimitPrice(request.getSide(), limitPrice);
+    if (book.hasRanges()) {
+      limitPrice = book.restrictLimitPrice(request.getSideCode(), limitPrice);
     }
   }
 

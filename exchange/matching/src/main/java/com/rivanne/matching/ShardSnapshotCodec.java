@@ -55,9 +55,10 @@ final class ShardSnapshotCodec {
         new Section("controls", shard.commands::captureState, shard.commands::restoreState),
         new Section("grace-periods", sessions::capturePeriods, sessions::restorePeriods),
         new Section("days", days::captureState, days::restoreState),
+        new Section("bands", bands::captureState, bands::restoreState),
+        // Needs the last prices, which are in the section before.
         new Section("auctions", shard.auctions::captureState, shard.auctions::restoreState),
         new Section("closing-prices", closingPrices::captureState, closingPrices::restoreState),
-        new Section("bands", bands::captureState, bands::restoreState),
         new Section(
             "revocations", shard.revocations::captureState, shard.revocations::restoreState),
         new Section("premature-requests", premature::captureState, premature::restoreState),

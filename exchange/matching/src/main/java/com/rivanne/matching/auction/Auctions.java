@@ -191,7 +191,7 @@ public final class Auctions {
 
   private void setRanges(Market market, SetRanges command) {
     market.getPrices().setReferences(command.referencePrice());
-    market.setRanges(command.ranges());
+    market.getPrices().setRanges(command.ranges());
   }
 
   private void setClosed(Market market, boolean closed) {

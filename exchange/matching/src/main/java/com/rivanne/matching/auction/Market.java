@@ -2,22 +2,17 @@ package com.rivanne.matching.auction;
 
 import com.rivanne.cluster.control.AuctionId;
 import com.rivanne.cluster.control.InstrumentStatus;
-import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.AuctionIndication;
 import com.rivanne.protocol.AuctionType;
-import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
-import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.protocol.TradingPhase;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +30,6 @@ public final class Market {
   // The shard's controls store it.
   private boolean halted;
   private boolean closed;
-  private @Nullable VolatilityRanges ranges;
   // Null unless the book is collecting.
   private @Nullable AuctionType auctionType;
   private long auctionCount;
@@ -94,33 +88,6 @@ public final class Market {
     return book.addAuctionOrder(orderId, terms, remainingQuantity);
   }
 
-  /**
-   * Returns the worst price, not beyond {@code limitPrice}, to which an incoming order may trade
-   * without a fill outside a volatility range.
-   */
-  public long restrictLimitPrice(Side side, long limitPrice) {
-    VolatilityRanges terms = Objects.requireNonNull(ranges);
-    long lowerPrice = Limits.MIN_PRICE;
-    long upperPrice = Limits.MAX_PRICE;
-    long referencePrice = prices.getReferencePrice();
-    if (referencePrice != Prices.NONE) {
-      long distance = PriceBand.computeDistance(referencePrice, terms.dynamicBasisPoints());
-      lowerPrice = referencePrice - distance;
-      upperPrice = referencePrice + distance;
-    }
-    long staticPrice = prices.getStaticPrice();
-    if (staticPrice != Prices.NONE && terms.staticBasisPoints() != 0) {
-      long distance = PriceBand.computeDistance(staticPrice, terms.staticBasisPoints());
-      lowerPrice = Math.max(lowerPrice, staticPrice - distance);
-      upperPrice = Math.min(upperPrice, staticPrice + distance);
-    }
-    long bestPrice = book.getBestPrice(side.getOpposite());
-    if (bestPrice < lowerPrice || bestPrice > upperPrice) {
-      return OrderBook.getUnreachablePrice(side);
-    }
-    return side == Side.BUY ? Math.min(limitPrice, upperPrice) : Math.max(limitPrice, lowerPrice);
-  }
-
   /** Returns what the running auction would do if it ended now. */
   public AuctionIndication computeIndication() {
     return AuctionPricer.computeIndication(book, prices.getReferencePrice());
@@ -131,12 +98,7 @@ public final class Market {
   }
 
   @Nullable VolatilityRanges getRanges() {
-    return ranges;
-  }
-
-  void setRanges(@Nullable VolatilityRanges value) {
-    ranges = value;
-    book.setHasRanges(value != null);
+    return prices.getRanges();
   }
 
   void setClosed(boolean value) {
@@ -222,14 +184,13 @@ public final class Market {
                 computeIndication()),
         prices.getReferencePrice(),
         prices.getStaticPrice(),
-        ranges,
+        prices.getRanges(),
         prices.getOpeningPrice(),
         prices.getClosingPrice());
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeBoolean(closed);
-    VolatilityRanges.writeNullable(writer, ranges);
     writer.writeVarLong(auctionCount);
     writer.writeBoolean(auctionType != null);
     if (auctionType != null) {
@@ -242,7 +203,6 @@ public final class Market {
 
   void restoreState(ByteReader reader) {
     closed = reader.readBoolean();
-    setRanges(VolatilityRanges.readNullable(reader));
     auctionCount = reader.readVarLong();
     if (reader.readBoolean()) {
       auctionType = reader.readEnum(AuctionType.values());

@@ -1,6 +1,8 @@
 package com.rivanne.matching.auction;
 
 import com.rivanne.cluster.control.ClosingPriceCodec;
+import com.rivanne.cluster.control.PriceBand;
+import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.matching.book.BookObserver;
@@ -13,12 +15,13 @@ import com.rivanne.protocol.Prices;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reference, opening and closing prices of one instrument, each on a tick or {@link
- * Prices#NONE}. Trades do not update it: the book's fill count shows whether its last price is more
- * recent. Owned by the shard's event loop.
+ * The volatility ranges of one instrument, and its reference, opening and closing prices, each on a
+ * tick or {@link Prices#NONE}. Trades do not update it: the book's fill count shows whether its
+ * last price is more recent. Owned by the shard's event loop.
  */
 public final class ReferencePrices {
   private final OrderBook book;
+  private @Nullable VolatilityRanges ranges;
   // The latest auction price, close or operator's value, and the book's fill count at that time.
   private long staticPrice = Prices.NONE;
   private long staticFillCount;
@@ -57,7 +60,17 @@ public final class ReferencePrices {
       long tickCount = (2 * price + tickSize) / (2 * tickSize);
       staticPrice = Math.max(1, Math.min(tickCount, Limits.MAX_PRICE / tickSize)) * tickSize;
       staticFillCount = book.getFillCount();
+      copyRangesToBook();
     }
+  }
+
+  @Nullable VolatilityRanges getRanges() {
+    return ranges;
+  }
+
+  void setRanges(@Nullable VolatilityRanges value) {
+    ranges = value;
+    copyRangesToBook();
   }
 
   void applyAuctionPrice(AuctionType type, long price) {
@@ -103,8 +116,10 @@ public final class ReferencePrices {
     writer.writeVarLong(previousClosePrice);
     writer.writeVarLong(dayStartFillCount);
     ClosingPriceCodec.writeNullable(writer, publishedClose);
+    VolatilityRanges.writeNullable(writer, ranges);
   }
 
+  /** The book must have its last price already. */
   void restoreState(ByteReader reader) {
     staticPrice = reader.readVarLong();
     staticFillCount = reader.readVarLong();
@@ -113,6 +128,19 @@ public final class ReferencePrices {
     previousClosePrice = reader.readVarLong();
     dayStartFillCount = reader.readVarLong();
     publishedClose = ClosingPriceCodec.readNullable(reader);
+    setRanges(VolatilityRanges.readNullable(reader));
+  }
+
+  private void copyRangesToBook() {
+    long distance =
+        ranges == null || ranges.staticBasisPoints() == 0 || staticPrice == Prices.NONE
+            ? Limits.MAX_PRICE
+            : PriceBand.computeDistance(staticPrice, ranges.staticBasisPoints());
+    book.setRanges(
+        ranges == null ? 0 : ranges.dynamicBasisPoints(),
+        getReferencePrice(),
+        staticPrice - distance,
+        staticPrice + distance);
   }
 
   private @Nullable ClosingPrice computeClosingPrice() {

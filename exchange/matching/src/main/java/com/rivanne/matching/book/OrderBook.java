@@ -2,6 +2,7 @@ package com.rivanne.matching.book;
 
 import static com.rivanne.matching.book.OrderStore.NONE;
 
+import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
@@ -35,11 +36,15 @@ public final class OrderBook extends PriceLevels {
   // Null unless this replica leads and the instrument has a subscriber.
   private @Nullable BookObserver observer;
   private boolean collecting;
-  // Copies of the instrument's rules, so that an order reads those only if one applies.
+  // Copies of the instrument's rules, so that continuous trading reads no further object.
   private boolean restricted;
-  private boolean hasRanges;
+  // Zero without volatility ranges.
+  private int dynamicBasisPoints;
+  private long dynamicReferencePrice;
+  private long staticLowerPrice;
+  private long staticUpperPrice;
   // Not replicated.
-  private long hiddenChangeCount;
+  private int hiddenChangeCount;
   // Indexed by the code of the side.
   private final MarketOrderQueue[] marketOrders = {new MarketOrderQueue(), new MarketOrderQueue()};
 
@@ -98,11 +103,38 @@ public final class OrderBook extends PriceLevels {
 
   /** Returns whether the instrument has volatility ranges. */
   public boolean hasRanges() {
-    return hasRanges;
+    return dynamicBasisPoints != 0;
   }
 
-  public void setHasRanges(boolean value) {
-    hasRanges = value;
+  /**
+   * Sets the volatility ranges, or lifts them if {@code basisPoints} is 0. Each later fill moves
+   * {@code referencePrice}, which may be {@link Prices#NONE}.
+   */
+  public void setRanges(int basisPoints, long referencePrice, long lowerPrice, long upperPrice) {
+    dynamicBasisPoints = basisPoints;
+    dynamicReferencePrice = referencePrice;
+    staticLowerPrice = Math.max(Limits.MIN_PRICE, lowerPrice);
+    staticUpperPrice = upperPrice;
+  }
+
+  /**
+   * Returns the worst price, not beyond {@code limitPrice}, to which an incoming order may trade
+   * without a fill outside a volatility range.
+   */
+  public long restrictLimitPrice(int incomingSide, long limitPrice) {
+    long distance =
+        dynamicReferencePrice == Prices.NONE
+            ? Limits.MAX_PRICE
+            : PriceBand.computeDistance(dynamicReferencePrice, dynamicBasisPoints);
+    long lowerPrice = Math.max(staticLowerPrice, dynamicReferencePrice - distance);
+    long upperPrice = Math.min(staticUpperPrice, dynamicReferencePrice + distance);
+    int side = incomingSide ^ 1;
+    // Offers have negated ranks, so their bounds are swapped.
+    long swapBits = (lowerPrice ^ upperPrice) & -side;
+    if (getBestRank(side) > toRank(side, upperPrice ^ swapBits)) {
+      return getUnreachablePrice(Side.fromCode(incomingSide));
+    }
+    return toRank(side, Math.max(toRank(side, limitPrice), toRank(side, lowerPrice ^ swapBits)));
   }
 
   public boolean isCollecting() {
@@ -130,8 +162,8 @@ public final class OrderBook extends PriceLevels {
     publishAllLevels(true);
   }
 
-  /** Returns a number that rises with each change during a collection. It is not replicated. */
-  public long getHiddenChangeCount() {
+  /** Returns a number that differs after each change during a collection. It is not replicated. */
+  public int getHiddenChangeCount() {
     return hiddenChangeCount;
   }
 
@@ -230,6 +262,7 @@ public final class OrderBook extends PriceLevels {
     fillRestingOrder(sellOrder, quantity);
     fillCount++;
     lastPrice = price;
+    dynamicReferencePrice = price;
     if (observer != null) {
       observer.onTrade(fillCount, null, price, quantity);
     }
@@ -326,7 +359,7 @@ public final class OrderBook extends PriceLevels {
    * Reads the fields and both sides' headers into the CPU cache, and returns an arbitrary value.
    */
   long preloadBook() {
-    return preloadHeaders() + lastPrice;
+    return preloadHeaders() + lastPrice + staticUpperPrice;
   }
 
   /**
@@ -364,6 +397,7 @@ public final class OrderBook extends PriceLevels {
     long unfilledQuantity = quantity;
     int order = getHead(queue);
     lastPrice = price;
+    dynamicReferencePrice = price;
     do {
       long orderQuantity = orders.takeQuantity(order, unfilledQuantity);
       long fillQuantity = Math.min(unfilledQuantity, orderQuantity);

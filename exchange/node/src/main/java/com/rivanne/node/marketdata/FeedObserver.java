@@ -26,7 +26,7 @@ final class FeedObserver implements BookObserver {
   private final EventSink[] feeds;
   // The indication that every reader has, if there is one, and the inputs that gave it.
   private @Nullable AuctionIndication indication;
-  private long indicatedChangeCount;
+  private int indicatedChangeCount;
   private long indicatedReferencePrice;
 
   /** A feed. */
