@@ -1,5 +1,6 @@
 # Decisions: order book, shard state and duplicate detection
 
+- [Auctions in the shard](auctions.md)
 - [Why a shard with a backlog did not catch up](backlog-recovery.md)
 - [Cache misses of the book, wide books, and the cost of a report](book-cache-misses.md)
 - [Wide books, other indexes of orders, and exact preloading](book-index-and-preloading.md)

@@ -1,0 +1,56 @@
+# Auctions in the shard
+
+**Problem.** The venue could not form a price at the open or after news. After a halt, a stale offer at 50 traded with a buyer who bid 60. Five
+one-share sells walked a price from 100 to 80 under a 5% band, and there was no closing price. The rules are in [auctions](../../../docs/firms/auctions.md).
+
+## Decisions
+
+Only the range check was built twice. The other options lost on paper, and have no numbers.
+
+| Question | Decision | Option that lost |
+|---|---|---|
+| Resting market orders | A queue for each side, beside the levels | A price beyond every limit. A sell's rank is its negated price, so no rank is better than every offer, and a distant best price would move the tick window. |
+| The random end | SHA-256 of the shard's logged secret, the instrument and the time. Every replica knows it at the start, and a seal ends the auction. | A leader that proposes each end: a timer to rebuild at each change of leader, and a round trip in which the auction has no end |
+| Time | Epochs, without the accelerated ones of a day close | Wall time, which decides nothing else in matching |
+| Hidden depth | Ordinary level changes: each level goes to 0 at the start, and returns at the end | A snapshot in the feed. It can arrive in the middle of a reader's paged snapshot of the same book, and all readers would no longer have one book at one sequence. |
+| A halt | A flag over the phase, so a crossed book resumes in its auction | A fourth state, with a rule for each way out of it |
+| A long uncross | One entry that suspends after about 1,000 fills, as a mass cancel does | Several entries, between which a seal or a new leader could split it |
+| Auction fills in the history | An event that states both orders, indexed under both | An unindexed fill, like a passive one. An order's filled value counts those at its own limit, which is wrong in an auction. |
+| Closing prices | Shard state until the day is archived, and then in the archive's manifest | A history event, which every block format and reader would need |
+| A stale order outside a moved band | The first order that reaches it cancels it | Cancelling when the band is set, though resting orders are promised to stay; skipping it, which crosses the book; an auction, which stops trading for two minutes and may trade outside the band |
+
+**The value of a fill.** In continuous trading the resting order bounds it at 10^12. In an auction a market buy of 10^12 can meet cheap offers at a
+price of 10^6, which overflows. Splitting such a fill would let two orders cause a million fills. Capping the price would let one order distort it, and
+leave the book crossed. So a market buy whose value exceeds the limit is cancelled, and the price is determined again.
+
+**A repeated seal is not idempotent.** The first plan applied the seal again whenever its suspended uncross resumed. A seal limits the settled epoch to the
+sealed one, so a repeat can advance the window, and the number of repeats differs between replicas. The seal is now skipped during an uncross. This was
+found by reading: no leader proposes such a seal.
+
+## Cost for continuous trading
+
+`BuildComparison` of the `Shard` benchmark (`OPEN`), with two copies of each build in one JVM, for seeds 1 to 3. The machine had a load of 60 to 160
+on 32 CPUs, and two copies of one build differed by up to 4.5%. For ranges, a temporary patch gave every instrument both ranges at 1,000%, which no order reaches.
+
+| Change | Time of the state machine |
+|---|---|
+| Auctions built, none in use (`94fa199d` against `e1793adc`) | +3.4%, +1.2%, +1.2% |
+| Ranges checked only for an order that crosses, from the instrument's own objects (`a6f83a7f`) | +3.3%, +4.5%, +5.0% |
+| Ranges checked for every order, from four fields of the book and without a branch on the side, which stayed | +0.7%, +0.8%, +1.1% |
+
+**Wrong guess.** That checking only the orders that cross would be cheapest. That version had an unpredictable branch and read three further objects,
+and the arithmetic that it saved costs less. The two causes were not measured apart.
+
+## Checks
+
+`AuctionPriceTest` compares 3,000 random books with a naive rule, and `ShardStatePropertiesTest` compares random phases and ranges with a naive venue across
+restarts. 300 simulation seeds passed, with 1,781 auctions or periods of ranges and 7,336 auction fills. A `fault-test` of 12 faults checked 7 opening auctions.
+None of them found a bug in the shard. Eleven mutants show that these checks can fail.
+
+## What remains
+
+- `record` sets no ranges, because reports do not show when a volatility auction starts. The simulation accepts any reference price that an uncross can have had; only the naive venue knows it exactly.
+- `audit` recomputes auction fills as any others. Closing prices are compared with the fills only in an archive.
+- The first close after an upgrade can give a trade of an earlier day as `last_trade`.
+- Time without a leader counts, so an auction can end soon after an outage or a restore, before firms have reconnected.
+- Pricing one book does not yield. It takes time in proportion to the crossed levels.
