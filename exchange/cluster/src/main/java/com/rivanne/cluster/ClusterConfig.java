@@ -119,11 +119,17 @@ public record ClusterConfig(
         : shardReplicas.get(groupId);
   }
 
+  /** Returns the IDs of the shards, and then the ledger's. */
+  public List<Integer> listGroupIds() {
+    return IntStream.concat(IntStream.range(0, getShardCount()), IntStream.of(LEDGER_GROUP_ID))
+        .boxed()
+        .toList();
+  }
+
   @Override
   public List<Integer> getGroupIds(int nodeId) {
-    return IntStream.concat(IntStream.range(0, getShardCount()), IntStream.of(LEDGER_GROUP_ID))
+    return listGroupIds().stream()
         .filter(groupId -> getReplicaNodeIds(groupId).contains(nodeId))
-        .boxed()
         .toList();
   }
 

@@ -3,6 +3,8 @@ package com.rivanne.configuration;
 import com.rivanne.console.InputException;
 import java.io.IOException;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Edits the text of {@code cluster.toml}, because a TOML writer would drop its comments. */
 final class ClusterFileEdits {
@@ -42,6 +44,21 @@ final class ClusterFileEdits {
       throw new InputException(refusal);
     }
     DurableFiles.writeFile(directory.getConfigFile(), text);
+  }
+
+  /** Writes the zone and rack of {@code addresses} into the text of one node's table. */
+  static String setLabels(String section, NodeAddresses addresses) {
+    return setLabel(setLabel(section, "rack", addresses.rack()), "zone", addresses.zone());
+  }
+
+  private static String setLabel(String section, String key, @Nullable String label) {
+    if (label == null) {
+      return removeKey(section, key);
+    }
+    String value = '"' + label + '"';
+    return Pattern.compile(createAssignmentRegex(key)).matcher(section).find()
+        ? replaceValue(section, key, value)
+        : insertLineAfter(section, "role", key + " = " + value);
   }
 
   static String setInitialInstrumentCount(String text, int count) {

@@ -19,6 +19,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and validates {@code cluster.toml} and the instrument file beside it. */
 public final class ClusterFileReader {
@@ -95,7 +96,11 @@ public final class ClusterFileReader {
             root.hasKey("currency")
                 ? root.parseString("currency", ClusterFileReader::checkCurrency)
                 : Deployment.DEFAULT_CURRENCY);
-    FailureDomains.checkPlacement(root, deployment);
+    FailureDomains.findSharedDomain(deployment)
+        .ifPresent(
+            message -> {
+              throw root.createError(message);
+            });
     return deployment;
   }
 
@@ -118,6 +123,7 @@ public final class ClusterFileReader {
         "role",
         "event_loops",
         "zone",
+        "rack",
         "address",
         "listen_address",
         "incarnation",
@@ -153,7 +159,12 @@ public final class ClusterFileReader {
             table.hasKey("replacement_id")
                 ? table.getInt("replacement_id", 0, Integer.MAX_VALUE)
                 : 0,
-            table.hasKey("zone") ? table.parseString("zone", FailureDomains::parseZone) : null));
+            readLabel(table, "zone"),
+            readLabel(table, "rack")));
+  }
+
+  private static @Nullable String readLabel(TomlTable table, String key) {
+    return table.hasKey(key) ? table.parseString(key, FailureDomains::parseLabel) : null;
   }
 
   private Map<Listener, Port> readListeners(TomlTable table, Role role) {

@@ -50,7 +50,7 @@ public final class ClusterFileWriter {
       # Set to true only if no disk is ever restored from a backup; see docs/operators/recovery.md.
       trust_restarted_disk = %s
 
-      # Rises with each change of matching nodes or shards[].replicas; see docs/operators/topology.md.
+      # Rises with each change of nodes or shards[].replicas; see docs/operators/topology.md.
       revision = %s
 
       # The first replica is the preferred leader. cluster-instruments.csv lists the instruments.
@@ -105,6 +105,9 @@ public final class ClusterFileWriter {
       if (addresses.zone() != null) {
         appendString(text, "zone", addresses.zone());
       }
+      if (addresses.rack() != null) {
+        appendString(text, "rack", addresses.rack());
+      }
       appendPort(text, "", addresses.nodePort());
       if (addresses.incarnation() > 0) {
         text.append("incarnation = ").append(addresses.incarnation()).append('\n');
@@ -128,7 +131,7 @@ public final class ClusterFileWriter {
     }
   }
 
-  /** Names, roles, zones and addresses have no characters that TOML would need escaped. */
+  /** Names, roles, labels and addresses have no characters that TOML would need escaped. */
   private static void appendString(StringBuilder text, String key, Object value) {
     text.append(key).append(" = \"").append(value).append("\"\n");
   }

@@ -3,6 +3,7 @@ package com.rivanne.configuration;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.console.InputException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -26,11 +27,37 @@ public record Deployment(
     return addresses.get(node.id());
   }
 
-  /**
-   * Returns the node's zone, or its name if it has none. A group has one replica in each at most.
-   */
+  /** Returns the node's zone and rack as in {@code east/r1}, or its name if it has neither. */
   public String getFailureDomain(NodeConfig node) {
+    String domain =
+        Stream.of(getAddresses(node).zone(), getAddresses(node).rack())
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining("/"));
+    return domain.isEmpty() ? node.name() : domain;
+  }
+
+  /** Returns the node's zone, or its name if it has none. */
+  public String getZone(NodeConfig node) {
     return Objects.requireNonNullElse(getAddresses(node).zone(), node.name());
+  }
+
+  /** Returns the distinct zone labels in the order of the nodes. */
+  public List<String> listZones() {
+    return config.nodes().stream()
+        .flatMap(node -> Stream.ofNullable(getAddresses(node).zone()))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the nodes for which {@link #getZone} returns {@code zone}. */
+  public List<NodeConfig> listZoneNodes(String zone) {
+    return config.nodes().stream().filter(node -> getZone(node).equals(zone)).toList();
+  }
+
+  public Deployment withAddresses(NodeConfig node, NodeAddresses nodeAddresses) {
+    List<NodeAddresses> changed = new ArrayList<>(addresses);
+    changed.set(node.id(), nodeAddresses);
+    return new Deployment(config, changed, storage, currency);
   }
 
   /**
@@ -48,6 +75,12 @@ public record Deployment(
 
   public Deployment withConfig(ClusterConfig newConfig) {
     return new Deployment(newConfig, addresses, storage, currency);
+  }
+
+  public Deployment withoutNodes(List<NodeConfig> removedNodes) {
+    List<NodeConfig> nodes =
+        config.nodes().stream().filter(node -> !removedNodes.contains(node)).toList();
+    return withConfig(config.withTopology(config.revision(), nodes, config.shardReplicas()));
   }
 
   public List<String> getNodeNames() {

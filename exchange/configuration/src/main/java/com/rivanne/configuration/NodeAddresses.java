@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation how often the node has been replaced
  * @param replacementId a random number that distinguishes replacements with equal incarnations, or
  *     0
- * @param zone the failure domain, such as a rack; null if the node is one by itself
+ * @param zone null if the node has none, and then fails by itself
+ * @param rack a failure domain within the zone, or null
  */
 public record NodeAddresses(
     Port nodePort,
@@ -21,7 +22,8 @@ public record NodeAddresses(
     Map<Listener, Port> listeners,
     int incarnation,
     int replacementId,
-    @Nullable String zone) {
+    @Nullable String zone,
+    @Nullable String rack) {
   private static final Address UNRESOLVABLE = new Address("removed.invalid", 1);
 
   /** Stands in for a removed node. */
@@ -39,7 +41,7 @@ public record NodeAddresses(
       Map<Listener, Port> listeners,
       int incarnation,
       @Nullable String zone) {
-    this(nodePort, clientPort, listeners, incarnation, 0, zone);
+    this(nodePort, clientPort, listeners, incarnation, 0, zone, null);
   }
 
   /** The address that peers dial, and the one that the node binds, which differ behind a proxy. */
@@ -52,7 +54,17 @@ public record NodeAddresses(
   }
 
   public NodeAddresses withNodePort(Port port) {
-    return new NodeAddresses(port, clientPort, listeners, incarnation, replacementId, zone);
+    return new NodeAddresses(port, clientPort, listeners, incarnation, replacementId, zone, rack);
+  }
+
+  public NodeAddresses withLabels(@Nullable String newZone, @Nullable String newRack) {
+    return new NodeAddresses(
+        nodePort, clientPort, listeners, incarnation, replacementId, newZone, newRack);
+  }
+
+  /** Returns whether {@code other} has the same zone and rack. */
+  public boolean hasSameLabels(NodeAddresses other) {
+    return Objects.equals(zone, other.zone) && Objects.equals(rack, other.rack);
   }
 
   /** Returns {@code incarnation} and {@code replacementId} as the one number that peers compare. */

@@ -11,20 +11,41 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The new address of a node, under an incarnation that supersedes its earlier processes. */
-public record Replacement(int nodeId, int incarnation, int replacementId, NodeAddresses.Port port) {
-  private static final int VERSION = 2;
+/**
+ * The new address of a node, under an incarnation that supersedes its earlier processes.
+ *
+ * @param zone with {@code rack}, the new labels; if both are null, the node keeps its labels
+ */
+public record Replacement(
+    int nodeId,
+    int incarnation,
+    int replacementId,
+    NodeAddresses.Port port,
+    @Nullable String zone,
+    @Nullable String rack) {
+  private static final int VERSION = 3;
 
   public Replacement(int nodeId, int incarnation, NodeAddresses.Port port) {
     this(nodeId, incarnation, 0, port);
   }
 
+  public Replacement(int nodeId, int incarnation, int replacementId, NodeAddresses.Port port) {
+    this(nodeId, incarnation, replacementId, port, null, null);
+  }
+
   /** Returns the last replacement that {@code addresses} record. */
   public static Replacement fromAddresses(int nodeId, NodeAddresses addresses) {
     return new Replacement(
-        nodeId, addresses.incarnation(), addresses.replacementId(), addresses.nodePort());
+        nodeId,
+        addresses.incarnation(),
+        addresses.replacementId(),
+        addresses.nodePort(),
+        addresses.zone(),
+        addresses.rack());
   }
 
   public static Replacement readFrom(ByteReader reader) {
@@ -35,10 +56,17 @@ public record Replacement(int nodeId, int incarnation, int replacementId, NodeAd
           reader.readVarInt(),
           reader.readVarInt(),
           new NodeAddresses.Port(
-              Address.parse(reader.readString()), Address.parse(reader.readString())));
+              Address.parse(reader.readString()), Address.parse(reader.readString())),
+          readLabel(reader),
+          readLabel(reader));
     } catch (InputException exception) {
       throw new MalformedDataException("invalid replacement: " + exception.getMessage());
     }
+  }
+
+  private static @Nullable String readLabel(ByteReader reader) {
+    String text = reader.readString();
+    return text.isEmpty() ? null : FailureDomains.parseLabel(text);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -48,6 +76,8 @@ public record Replacement(int nodeId, int incarnation, int replacementId, NodeAd
     writer.writeVarInt(replacementId);
     writer.writeString(port.advertised().toString());
     writer.writeString(port.listen().toString());
+    writer.writeString(Objects.requireNonNullElse(zone, ""));
+    writer.writeString(Objects.requireNonNullElse(rack, ""));
   }
 
   /**
@@ -66,7 +96,9 @@ public record Replacement(int nodeId, int incarnation, int replacementId, NodeAd
       Deployment stored = ClusterFileReader.readDeployment(directory);
       List<NodeAddresses> nodes = new ArrayList<>(stored.addresses());
       NodeAddresses current = getCurrentAddresses(nodes);
-      if (!equals(fromAddresses(nodeId, current))) {
+      if (current.incarnation() != incarnation
+          || current.replacementId() != replacementId
+          || !current.nodePort().equals(port)) {
         checkAgainst(nodes);
         var replaced =
             new NodeAddresses(
@@ -75,8 +107,10 @@ public record Replacement(int nodeId, int incarnation, int replacementId, NodeAd
                 moveMetricsPort(nodes),
                 incarnation,
                 replacementId,
-                current.zone());
-        nodes.set(nodeId, replaced);
+                current.zone(),
+                current.rack());
+        nodes.set(
+            nodeId, zone == null && rack == null ? replaced : replaced.withLabels(zone, rack));
         ClusterFileEdits.writeVerifiedText(
             directory,
             editText(Files.readString(directory.getConfigFile()), nodes),
@@ -161,7 +195,7 @@ public record Replacement(int nodeId, int incarnation, int replacementId, NodeAd
           ClusterFileEdits.replaceValue(
               section, "metrics_listen_address", quoteAddress(metrics.listen()));
     }
-    sections[nodeId + 1] = section;
+    sections[nodeId + 1] = ClusterFileEdits.setLabels(section, nodes.get(nodeId));
     return String.join("", sections);
   }
 

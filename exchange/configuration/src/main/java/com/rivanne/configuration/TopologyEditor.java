@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * Brings one machine's {@code cluster.toml} to a later revision. It changes the revision, the
- * shards, and the tables of added and removed nodes, and keeps all other lines.
+ * shards, the labels, and the tables of added and removed nodes, and keeps all other lines.
  */
 public final class TopologyEditor {
   /** Matches the empty string before each {@code [[nodes]]} header. */
@@ -81,7 +81,10 @@ public final class TopologyEditor {
     return text;
   }
 
-  /** Returns {@code local} with the revision, the shards and the set of nodes of {@code source}. */
+  /**
+   * Returns {@code local} with the revision, the shards, the labels and the set of nodes of {@code
+   * source}.
+   */
   static Deployment mergeTopology(Deployment local, Deployment source) {
     List<NodeConfig> nodes = new ArrayList<>();
     int idCount = Math.max(local.addresses().size(), source.addresses().size());
@@ -94,7 +97,14 @@ public final class TopologyEditor {
             "node %d of cluster.toml is not %s".formatted(node.id(), node.name()));
       }
       nodes.add(origin.config().getNode(node.id()));
-      addresses.set(node.id(), origin.getAddresses(node));
+      NodeAddresses kept = origin.getAddresses(node);
+      NodeAddresses listed = source.getAddresses(node);
+      // The labels of a replacement that source has missed are the later ones.
+      addresses.set(
+          node.id(),
+          kept.incarnation() > listed.incarnation()
+              ? kept
+              : kept.withLabels(listed.zone(), listed.rack()));
     }
     // A removed node keeps its table, so source has never known these.
     for (NodeConfig node : listAppendedNodes(local, source)) {
@@ -144,6 +154,10 @@ public final class TopologyEditor {
         sections.add("\n" + ClusterFileWriter.formatNode(merged, nodeId));
       } else if (merged.config().findNode(nodeId).isEmpty()) {
         sections.set(nodeId + 1, ClusterFileWriter.formatNode(merged, nodeId) + "\n");
+      } else if (!merged.addresses().get(nodeId).hasSameLabels(stored.addresses().get(nodeId))) {
+        sections.set(
+            nodeId + 1,
+            ClusterFileEdits.setLabels(sections.get(nodeId + 1), merged.addresses().get(nodeId)));
       }
     }
     return String.join("", sections);

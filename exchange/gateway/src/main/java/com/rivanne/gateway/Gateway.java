@@ -71,7 +71,7 @@ public final class Gateway {
     RateUsageExchange.start(host, view, throttle);
     Gateway gateway = new Gateway(host.getEventLoops().size(), authenticator);
     ConnectivityMonitor.start(
-        host, cluster, gateway::getConnectedShardCount, value -> gateway.connectivity = value);
+        host, view, gateway::getConnectedShardCount, value -> gateway.connectivity = value);
     EventLoop firstLoop = host.getEventLoops().getFirst();
     firstLoop.execute(() -> LedgerProbeResponder.startResponders(firstLoop, cluster));
     SessionBalancer balancer = new SessionBalancer(firstLoop, limits);

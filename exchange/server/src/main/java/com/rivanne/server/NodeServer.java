@@ -245,7 +245,12 @@ public final class NodeServer {
             LockSupport.parkNanos(FILE_POLL_INTERVAL_NS);
             resolver.reloadIfEdited();
           }
-          FatalErrors.haltProcess(new CommandException(node.name() + " has been replaced"));
+          FatalErrors.haltProcess(
+              new CommandException(
+                  node.name()
+                      + (resolver.getConfig().findNode(node.id()).isPresent()
+                          ? " has been replaced"
+                          : " has been removed")));
         };
     Thread.ofPlatform().daemon().name("cluster-file").start(watcher);
   }

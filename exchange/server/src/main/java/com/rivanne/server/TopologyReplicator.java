@@ -158,7 +158,7 @@ public final class TopologyReplicator {
         deployments.entrySet().stream()
             .filter(
                 entry ->
-                    !listMatchingNames(entry.getValue()).equals(listMatchingNames(local))
+                    !entry.getValue().getNodeNames().equals(listKnownNames(local, entry.getValue()))
                         || !entry
                             .getValue()
                             .config()
@@ -216,8 +216,14 @@ public final class TopologyReplicator {
     return storageErrors;
   }
 
-  private static List<String> listMatchingNames(Deployment deployment) {
-    return deployment.config().getNodes(Role.MATCHING).stream().map(NodeConfig::name).toList();
+  /**
+   * Omits the gateways that were appended, without a revision, after the nodes of {@code other}.
+   */
+  private static List<String> listKnownNames(Deployment deployment, Deployment other) {
+    return deployment.config().nodes().stream()
+        .filter(node -> node.role() != Role.GATEWAY || node.id() < other.addresses().size())
+        .map(NodeConfig::name)
+        .toList();
   }
 
   private boolean isMajority(long ledgerNodeCount) {

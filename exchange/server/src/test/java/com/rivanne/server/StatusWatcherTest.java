@@ -43,7 +43,8 @@ class StatusWatcherTest {
                   List.of(),
                   /* spaceLow= */ false,
                   false,
-                  /* downloadExceedsSpace= */ false),
+                  /* downloadExceedsSpace= */ false,
+                  false),
               ""));
     }
     watcher.onReport(new NodeReport(null, null, "timeout"));

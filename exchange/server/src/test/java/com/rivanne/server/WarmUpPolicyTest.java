@@ -88,7 +88,8 @@ class WarmUpPolicyTest {
             List.of(),
             /* spaceLow= */ false,
             false,
-            /* downloadExceedsSpace= */ false);
+            /* downloadExceedsSpace= */ false,
+            false);
     return new NodeReport(node, status, "");
   }
 

@@ -219,7 +219,8 @@ public final class ScriptedCluster {
               List.of(),
               /* spaceLow= */ false,
               false,
-              /* downloadExceedsSpace= */ false)
+              /* downloadExceedsSpace= */ false,
+              false)
           .writeTo(connection.beginFrame());
       connection.endFrame();
     }

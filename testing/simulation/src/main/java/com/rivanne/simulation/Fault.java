@@ -62,5 +62,10 @@ enum Fault {
   /** A node loses 5% of its packets, in both directions. */
   PACKET_LOSS,
   /** A matching node's maximum heap falls to at most 256 KiB, which its books may exceed. */
-  FULL_HEAP
+  FULL_HEAP,
+  /** Every node of one zone loses power at once. */
+  ZONE_POWER_LOSS,
+  ZONE_PAUSE,
+  /** The nodes of one zone reach each other and the clients, but no other node. */
+  ZONE_ISOLATION
 }

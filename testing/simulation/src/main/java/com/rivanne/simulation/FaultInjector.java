@@ -181,6 +181,19 @@ final class FaultInjector {
       case LEDGER_OUTAGE -> separateNodes(Role.LEDGER);
       case CONNECTION_RESET -> resetConnections(node);
       case SLOW_NETWORK -> delayPackets();
+      case ZONE_POWER_LOSS, ZONE_PAUSE, ZONE_ISOLATION ->
+          failZone(fault, cluster.listZoneNodes(node));
+    };
+  }
+
+  /** Returns the repair. */
+  Runnable failZone(Fault fault, List<SimulatedNode> nodes) {
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> !nodes.contains(node)).toList();
+    return switch (fault) {
+      case ZONE_POWER_LOSS -> cutPower(nodes);
+      case ZONE_PAUSE -> pauseNodes(nodes);
+      default -> blockLinks(listLinks(nodes, others));
     };
   }
 

@@ -87,6 +87,19 @@ final class SimulatedCluster {
     return nodes.stream().filter(node -> node.getRole() == role).toList();
   }
 
+  /**
+   * Returns the nodes in the zone of {@code member}. Each matching node has a zone of its own, and
+   * the nodes of the other roles take the first three zones in turn.
+   */
+  List<SimulatedNode> listZoneNodes(SimulatedNode member) {
+    return nodes.stream().filter(node -> getZoneIndex(node) == getZoneIndex(member)).toList();
+  }
+
+  private int getZoneIndex(SimulatedNode node) {
+    int indexInRole = getNodes(node.getRole()).indexOf(node);
+    return node.getRole() == Role.MATCHING ? indexInRole : indexInRole % SHARD_REPLICA_COUNT;
+  }
+
   List<Endpoint.ClientPort> getClientPorts() {
     return getNodes(Role.GATEWAY).stream()
         .map(node -> simulator.getClientPort(node.getId()))

@@ -1,6 +1,5 @@
 package com.rivanne.orchestration;
 
-import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.configuration.ClusterDirectory;
@@ -34,7 +33,7 @@ public final class ClusterSetup {
     ClusterPlan createPlan() throws IOException;
 
     /** Refuses an option that contradicts {@code existing}, rather than ignoring it. */
-    void checkAgainst(ClusterConfig existing) throws IOException;
+    void checkAgainst(Deployment existing) throws IOException;
   }
 
   public ClusterSetup(ClusterDirectory directory) {
@@ -44,14 +43,17 @@ public final class ClusterSetup {
   /** Writes the configuration unless there is one, and issues the credentials that it lacks. */
   public Deployment initializeFiles(Options options) throws IOException {
     // Options are checked before anything is written.
-    ClusterPlan plan = directory.hasCluster() ? null : options.createPlan();
+    Deployment plan =
+        directory.hasCluster()
+            ? null
+            : options.createPlan().createDeployment(Machine.detectResources());
     try (var _ = directory.lockFiles()) {
       if (plan != null && !directory.hasCluster()) {
-        writeConfiguration(plan.createDeployment(Machine.detectResources()));
+        writeConfiguration(plan);
       }
       Deployment deployment = ClusterFileReader.readDeployment(directory);
       if (plan == null) {
-        options.checkAgainst(deployment.config());
+        options.checkAgainst(deployment);
       }
       issueCredentials(deployment);
       return deployment;

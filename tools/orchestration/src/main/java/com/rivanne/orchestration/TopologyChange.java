@@ -5,8 +5,10 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.ZoneRule;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
+import com.rivanne.deployment.planning.MoveSequencer;
 import com.rivanne.deployment.planning.PlacementPlanner;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.NodeReport;
@@ -15,6 +17,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * An operator's change of a running cluster. It only publishes a revision and watches the nodes
@@ -71,8 +75,12 @@ public final class TopologyChange {
             .toList());
   }
 
-  /** Publishes the nodes and shards of {@code changed} as the next revision. */
+  /**
+   * Publishes the nodes and shards of {@code changed} as the next revision, unless it violates the
+   * {@link ZoneRule}.
+   */
   public void publishRevision(Deployment changed) throws IOException {
+    ZoneRule.checkChange(getDeployment(), changed);
     ClusterConfig config = changed.config();
     long moveCount = 0;
     for (int shard = 0; shard < config.getShardCount(); shard++) {
@@ -90,6 +98,27 @@ public final class TopologyChange {
     progress.printf(
         "Published revision %d, which moves %d %s%n",
         revision, moveCount, moveCount == 1 ? "replica" : "replicas");
+  }
+
+  /** Moves the replicas to their nodes in {@code target}, and returns once they are there. */
+  public void moveReplicas(Deployment target, Duration timeout)
+      throws IOException, InterruptedException {
+    ZoneRule.checkChange(getDeployment(), target);
+    Deployment next;
+    do {
+      next = MoveSequencer.planNextRevision(getDeployment(), target, findDownNodeIds());
+      publishRevision(next);
+      waitForMoves(timeout);
+    } while (!next.config().shardReplicas().equals(target.config().shardReplicas()));
+    waitForDeletions();
+  }
+
+  private Set<Integer> findDownNodeIds() {
+    List<NodeConfig> nodes = getDeployment().config().getNodes(Role.MATCHING);
+    return collector.sendRequests(nodes, StatusRequest.GET_STATUS).join().stream()
+        .filter(report -> report.getState() == NodeReport.State.DOWN)
+        .map(report -> report.node().id())
+        .collect(Collectors.toSet());
   }
 
   /** Returns once every shard has a leader, and exactly the configured replicas. */

@@ -126,6 +126,10 @@ public final class ReplicaHost {
                 download != null && !download.isAttemptActive() && download.exceedsFreeSpace());
   }
 
+  public boolean isNodeSlow() {
+    return context.leadershipFlags().getSlowNodeDetector().isSlow();
+  }
+
   public boolean isStateNearHeapLimit() {
     return context.disk().isStateNearHeapLimit();
   }

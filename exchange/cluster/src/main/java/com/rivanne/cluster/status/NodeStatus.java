@@ -20,6 +20,7 @@ import java.util.List;
  * @param spaceLow whether its disk is below the reserve, also if it has no replica
  * @param nearHeapLimit whether its shards refuse dominant firms
  * @param downloadExceedsSpace whether a snapshot download waits for free disk space
+ * @param slow whether its delay is far above its peers', so that it leads only if no other can
  */
 public record NodeStatus(
     long processId,
@@ -36,7 +37,8 @@ public record NodeStatus(
     List<Integer> frozenShards,
     boolean spaceLow,
     boolean nearHeapLimit,
-    boolean downloadExceedsSpace) {
+    boolean downloadExceedsSpace,
+    boolean slow) {
 
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
@@ -52,6 +54,7 @@ public record NodeStatus(
         reader.readVarLong(),
         Activity.readFrom(reader),
         ListCodec.readList(reader, ByteReader::readVarInt),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());
@@ -73,6 +76,7 @@ public record NodeStatus(
     writer.writeBoolean(spaceLow);
     writer.writeBoolean(nearHeapLimit);
     writer.writeBoolean(downloadExceedsSpace);
+    writer.writeBoolean(slow);
   }
 
   /** Returns whether every replica on the node has caught up and votes. */

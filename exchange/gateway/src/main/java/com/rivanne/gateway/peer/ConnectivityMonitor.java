@@ -1,6 +1,7 @@
 package com.rivanne.gateway.peer;
 
-import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.ClusterView;
+import com.rivanne.cluster.Links;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
@@ -14,6 +15,7 @@ import com.rivanne.transport.Host;
 import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.ReconnectingLink;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,7 +37,9 @@ public final class ConnectivityMonitor {
 
   private record Report(int shardCount, long receiptTick) {}
 
-  private final List<ReconnectingLink> links;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final Map<Endpoint.Service, ReconnectingLink> links = new LinkedHashMap<>();
   private final IntSupplier connectedShardCount;
   private final Consumer<Connectivity> listener;
   // A gateway does not know its node ID, so it recognizes its own reports by this.
@@ -48,29 +52,27 @@ public final class ConnectivityMonitor {
 
   private ConnectivityMonitor(
       EventLoop loop,
-      ClusterConfig cluster,
+      ClusterView view,
       IntSupplier connectedShardCount,
       Consumer<Connectivity> listener) {
     this.connectedShardCount = connectedShardCount;
     this.listener = listener;
     senderId = loop.getRandom().nextLong();
-    links =
-        cluster.getNodes(Role.GATEWAY).stream()
-            .map(node -> new Endpoint.Service(node.id(), 0, ServiceId.GATEWAY_CONNECTIVITY))
-            .map(endpoint -> new ReconnectingLink(loop, endpoint, (_, _) -> {}))
-            .toList();
+    this.loop = loop;
+    this.view = view;
+    updateLinks();
   }
 
   /** Passes each change to {@code listener}, until {@code host} stops. Thread-safe. */
   public static void start(
       Host host,
-      ClusterConfig cluster,
+      ClusterView view,
       IntSupplier connectedShardCount,
       Consumer<Connectivity> listener) {
     EventLoop loop = host.getEventLoops().getFirst();
     loop.execute(
         () -> {
-          var monitor = new ConnectivityMonitor(loop, cluster, connectedShardCount, listener);
+          var monitor = new ConnectivityMonitor(loop, view, connectedShardCount, listener);
           host.listen(0, ServiceId.GATEWAY_CONNECTIVITY, _ -> monitor::receiveReport);
           loop.scheduleRepeating(LoopContext.TICK_NS, monitor::onTick);
         });
@@ -78,6 +80,7 @@ public final class ConnectivityMonitor {
 
   private void onTick() {
     tick++;
+    updateLinks();
     int shardCount = connectedShardCount.getAsInt();
     sendReports(shardCount);
     Connectivity current = evaluateReports(shardCount);
@@ -87,6 +90,15 @@ public final class ConnectivityMonitor {
       connectivity = current;
       listener.accept(current);
     }
+  }
+
+  private void updateLinks() {
+    Links.updateLinks(
+        links,
+        view.getConfig().getNodes(Role.GATEWAY),
+        node -> List.of(new Endpoint.Service(node.id(), 0, ServiceId.GATEWAY_CONNECTIVITY)),
+        endpoint -> new ReconnectingLink(loop, endpoint, (_, _) -> {}),
+        ReconnectingLink::close);
   }
 
   private Connectivity evaluateReports(int shardCount) {
@@ -113,7 +125,7 @@ public final class ConnectivityMonitor {
   }
 
   private void sendReports(int shardCount) {
-    for (ReconnectingLink link : links) {
+    for (ReconnectingLink link : links.values()) {
       Connection connection = link.getConnection();
       if (connection != null && connection.getQueuedBytes() == 0) {
         ByteWriter frame = connection.beginFrame();

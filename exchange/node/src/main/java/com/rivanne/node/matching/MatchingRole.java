@@ -52,7 +52,7 @@ public final class MatchingRole implements StateMachineFactory {
     hashSeed = loop.getRandom().nextLong();
     var offloader =
         new SocketOffloader(loop, host.getEventLoops(), config.minOffloadedRequestsPerSecond());
-    var shardService = new ShardService(cluster, new SessionPresence(loop), offloader);
+    var shardService = new ShardService(view, new SessionPresence(loop), offloader);
     var retryCache = new RetryCache(config.history().retryCacheCapacity());
     context =
         new MatchingContext(

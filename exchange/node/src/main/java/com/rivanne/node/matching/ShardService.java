@@ -1,6 +1,6 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
@@ -38,7 +38,7 @@ final class ShardService {
   // Four ping intervals. A gateway pings only after an answer, so a ping proves both directions.
   private static final int MAX_TICKS_BETWEEN_PINGS = 8;
 
-  private final ClusterConfig cluster;
+  private final ClusterView cluster;
   private final List<ShardLeader> leaders = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
   private final RequestBatch batch = new RequestBatch();
@@ -48,7 +48,7 @@ final class ShardService {
   private final SocketOffloader offloader;
   private int connectedGatewayCount;
 
-  ShardService(ClusterConfig cluster, SessionPresence sessionPresence, SocketOffloader offloader) {
+  ShardService(ClusterView cluster, SessionPresence sessionPresence, SocketOffloader offloader) {
     this.offloader = offloader;
     this.sessionPresence = sessionPresence;
     this.cluster = cluster;
@@ -83,6 +83,11 @@ final class ShardService {
 
   /** Call once in each {@link SessionPresence#TICK_INTERVAL}. */
   void onTick() {
+    links.stream()
+        .map(link -> link.connection)
+        .filter(connection -> !isFromGateway(connection))
+        .toList()
+        .forEach(Connection::close);
     BitSet connectedGatewayIds = new BitSet();
     for (Link link : links) {
       if (++link.ticksSincePing <= MAX_TICKS_BETWEEN_PINGS) {
@@ -99,12 +104,21 @@ final class ShardService {
     offloader.moveSockets(maxRequestCount, links.stream().map(link -> link.connection).toList());
   }
 
+  /** Returns false also once a revision has removed the gateway. */
+  private boolean isFromGateway(Connection connection) {
+    return cluster
+        .getConfig()
+        .findNode(connection.getPeerNodeId())
+        .filter(node -> node.role() == Role.GATEWAY)
+        .isPresent();
+  }
+
   /** The connection from one gateway loop. */
   private final class Link implements ConnectionHandler {
     private final OffloadableConnection connection;
     private final LinkPresence presence;
     private final @Nullable GatewayChannel[] channelsByShard =
-        new GatewayChannel[cluster.getShardCount()];
+        new GatewayChannel[cluster.getConfig().getShardCount()];
 
     private int linkIndex;
     private long ticksSincePing = MAX_TICKS_BETWEEN_PINGS;
@@ -116,8 +130,7 @@ final class ShardService {
 
     @Override
     public void onOpen(Connection opened) {
-      int peerId = connection.getPeerNodeId();
-      if (cluster.getNodes(Role.GATEWAY).stream().noneMatch(node -> node.id() == peerId)) {
+      if (!isFromGateway(connection)) {
         connection.close();
         return;
       }

@@ -74,6 +74,11 @@ public final class ReplicaStatusSource implements StatusSource {
   }
 
   @Override
+  public boolean isNodeSlow() {
+    return replicas.isNodeSlow();
+  }
+
+  @Override
   public void trustDisk() {
     replicas.trustDisk();
   }

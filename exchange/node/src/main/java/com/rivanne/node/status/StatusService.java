@@ -78,6 +78,7 @@ public final class StatusService {
     private boolean spaceLow;
     private boolean nearHeapLimit;
     private boolean downloadExceedsSpace;
+    private boolean slow;
     private int tradingDay;
     private boolean collecting;
 
@@ -126,6 +127,7 @@ public final class StatusService {
         spaceLow |= source.isSpaceLow();
         nearHeapLimit |= source.isStateNearHeapLimit();
         downloadExceedsSpace |= source.hasDownloadExceedingSpace();
+        slow = source.isNodeSlow();
         tradingDay =
             loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
@@ -161,7 +163,8 @@ public final class StatusService {
               List.copyOf(frozenShards),
               spaceLow,
               nearHeapLimit,
-              downloadExceedsSpace)
+              downloadExceedsSpace,
+              slow)
           .writeTo(connection.beginFrame());
       connection.endFrame();
       collecting = false;

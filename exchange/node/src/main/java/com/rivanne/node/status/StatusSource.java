@@ -39,6 +39,10 @@ public interface StatusSource {
     return false;
   }
 
+  default boolean isNodeSlow() {
+    return false;
+  }
+
   default boolean isStarted() {
     return true;
   }

@@ -1,6 +1,7 @@
 package com.rivanne.operator.status;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.replicationapi.Compatibility;
@@ -63,6 +64,6 @@ final class CompatibilityDiagnosis {
   private static String formatGroups(List<Integer> groupIds) {
     return groupIds.contains(ClusterConfig.LEDGER_GROUP_ID)
         ? "the ledger"
-        : Diagnosis.formatShards(groupIds);
+        : GroupNames.formatShards(groupIds);
   }
 }

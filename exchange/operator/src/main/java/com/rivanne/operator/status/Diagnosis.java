@@ -1,5 +1,7 @@
 package com.rivanne.operator.status;
 
+import static com.rivanne.cluster.GroupNames.formatShards;
+
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.recovery.ClientAccess;
@@ -13,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -308,19 +309,5 @@ final class Diagnosis {
         .sorted(Comparator.comparingInt(NodeConfig::id))
         .map(NodeConfig::name)
         .collect(Collectors.joining(", "));
-  }
-
-  /** Formats ascending {@code numbers} as in {@code shards 0-3, 7}. */
-  static String formatShards(List<Integer> numbers) {
-    StringJoiner text = new StringJoiner(", ", numbers.size() == 1 ? "shard " : "shards ", "");
-    int firstIndex = 0;
-    for (int index = 0; index < numbers.size(); index++) {
-      int number = numbers.get(index);
-      if (index + 1 == numbers.size() || numbers.get(index + 1) != number + 1) {
-        text.add((index == firstIndex ? "" : numbers.get(firstIndex) + "-") + number);
-        firstIndex = index + 1;
-      }
-    }
-    return text.toString();
   }
 }

@@ -45,6 +45,10 @@ public record NodeReport(
     return status == null && failure.contains(Connection.INCOMPATIBLE_RELEASE);
   }
 
+  public boolean isSlow() {
+    return status != null && status.slow();
+  }
+
   public List<GroupStatus> getGroups() {
     return status == null ? List.of() : status.groups();
   }

@@ -261,7 +261,8 @@ class ClusterStatusTest {
             List.of(),
             /* spaceLow= */ false,
             false,
-            downloadExceedsSpace)
+            downloadExceedsSpace,
+            false)
         .writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
@@ -283,7 +284,8 @@ class ClusterStatusTest {
         List.of(),
         /* spaceLow= */ false,
         false,
-        /* downloadExceedsSpace= */ false);
+        /* downloadExceedsSpace= */ false,
+        false);
   }
 
   private ClusterStatus createStatus() {

@@ -28,7 +28,7 @@ record StatusBody(
     @Nullable String ledgerLeader,
     long[] latencyBoundsUs,
     List<GatewayBody> gateways) {
-  record NodeBody(String name, String role, String state) {}
+  record NodeBody(String name, String role, String state, boolean slow) {}
 
   record ShardBody(
       int shard,
@@ -81,7 +81,10 @@ record StatusBody(
 
   private static NodeBody describeNode(NodeReport report) {
     return new NodeBody(
-        report.node().name(), report.node().role().getLabel(), report.getState().getLabel());
+        report.node().name(),
+        report.node().role().getLabel(),
+        report.getState().getLabel(),
+        report.isSlow());
   }
 
   private static ShardBody describeShard(GroupView shard, Activity total) {

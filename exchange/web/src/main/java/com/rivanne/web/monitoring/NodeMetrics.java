@@ -81,6 +81,12 @@ final class NodeMetrics {
       if (node.role() == Role.GATEWAY) {
         addGateway(metrics, status);
         fix.get().addTo(metrics);
+      } else {
+        metrics.addFlag(
+            "node_slow",
+            "Whether the node's delay is far above its peers', so that it avoids leading.",
+            Labels.EMPTY,
+            status.slow());
       }
       addHops(metrics, node.role(), status.activity());
       addLoops(metrics, status.activity().getLoops());

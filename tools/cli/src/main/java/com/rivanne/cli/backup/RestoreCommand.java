@@ -151,7 +151,9 @@ public final class RestoreCommand extends ClusterCommand {
               assigned.clientPort(),
               assigned.listeners(),
               old.incarnation() + INCARNATION_STEP,
-              old.zone()));
+              0,
+              old.zone(),
+              old.rack()));
     }
     return new Deployment(original.config(), addresses, original.storage(), original.currency());
   }

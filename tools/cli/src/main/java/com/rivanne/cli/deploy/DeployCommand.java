@@ -6,6 +6,7 @@ import com.rivanne.cli.local.VenueOptions;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.DurableFiles;
+import com.rivanne.configuration.ZoneRule;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.planning.DeploymentPlanner;
@@ -51,6 +52,10 @@ public final class DeployCommand extends ClusterCommand {
       // Only the bundles may create the groups, or a node could be formatted twice.
       DurableFiles.deleteFile(directory.getUnformattedMarkerFile());
     }
+    new ZoneRule(deployment)
+        .describeViolations()
+        .forEach(
+            violation -> getErr().println("warning: with fewer than three zones, " + violation));
     writer.printBundles(deployment.config().nodes(), format.getFormat(), getOut());
     return ExitCode.SUCCESS;
   }

@@ -2,6 +2,7 @@ package com.rivanne.cli.local;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.InstrumentFile;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.planning.ClusterPlan;
@@ -31,6 +32,12 @@ public final class PlanOptions extends VenueOptions implements ClusterSetup.Opti
       description = "Gateways (default: " + DEFAULT_GATEWAY_COUNT + ").")
   @Nullable Integer gatewayCount;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Zones, or 0 (default: one for each matching node, but 0 with one gateway).")
+  @Nullable Integer zoneCount;
+
   @Override
   public ClusterPlan createPlan() throws IOException {
     int matchingNodes = Objects.requireNonNullElse(matchingNodeCount, DEFAULT_MATCHING_NODE_COUNT);
@@ -40,12 +47,20 @@ public final class PlanOptions extends VenueOptions implements ClusterSetup.Opti
         "--matching-nodes", matchingNodes, replicaCount, replicaCount * getShardCount());
     InputException.checkRange("--gateways", gateways, 1, MAX_GATEWAY_COUNT);
     VenuePlan venue = createVenue();
-    return new ClusterPlan(
-        venue.shardCount(), matchingNodes, gateways, venue.firmCount(), venue.instruments());
+    var plan =
+        new ClusterPlan(
+            venue.shardCount(), matchingNodes, gateways, venue.firmCount(), venue.instruments());
+    if (zoneCount == null) {
+      return plan;
+    }
+    InputException.checkRange("--zones", zoneCount, 0, matchingNodes);
+    return plan.withZoneCount(zoneCount);
   }
 
   @Override
-  public void checkAgainst(ClusterConfig existing) throws IOException {
+  public void checkAgainst(Deployment deployment) throws IOException {
+    ClusterConfig existing = deployment.config();
+    checkEqual("--zones", zoneCount, deployment.listZones().size());
     checkEqual("--shards", shardCount, existing.getShardCount());
     checkEqual("--matching-nodes", matchingNodeCount, existing.getNodes(Role.MATCHING).size());
     checkEqual("--gateways", gatewayCount, existing.getNodes(Role.GATEWAY).size());

@@ -1,13 +1,16 @@
 package com.rivanne.cli.recovery;
 
 import com.rivanne.cli.common.ClusterCommand;
+import com.rivanne.cli.common.LabelOptions;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.status.StatusRequest;
 import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.configuration.Replacement;
+import com.rivanne.configuration.ZoneRule;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,6 +56,8 @@ public final class ReplaceNodeCommand extends ClusterCommand {
       paramLabel = "HOST:PORT",
       description = "The address to bind, if it differs from --address.")
   @Nullable String listenAddress;
+
+  @Mixin LabelOptions labels = new LabelOptions();
 
   /** {@code error} is empty if the node has recorded the replacement. */
   private record Response(boolean hasConflict, String error) {}
@@ -98,15 +104,21 @@ public final class ReplaceNodeCommand extends ClusterCommand {
     if (node.role() == Role.GATEWAY) {
       throw new InputException(
           nodeName
-              + " is a gateway, and a gateway has no state; edit its addresses in cluster.toml and start it");
+              + " is a gateway, and a gateway has no state; use 'rivanne add-node --role gateway' and 'rivanne remove-node', or edit its addresses in cluster.toml and start it");
     }
     if (address == null) {
-      if (current.incarnation() == 0 || listenAddress != null) {
+      if (current.incarnation() == 0
+          || listenAddress != null
+          || labels.hasZone()
+          || labels.hasRack()) {
         throw new InputException("--address is required for a new replacement");
       }
       return Replacement.fromAddresses(node.id(), current);
     }
     var port = NodeAddresses.Port.parse(address, listenAddress);
+    Deployment deployment = connection.getDeployment();
+    NodeAddresses labeled = labels.applyTo(current, deployment);
+    ZoneRule.checkChange(deployment, deployment.withAddresses(node, labeled));
     var collector = new StatusCollector(connection.getSession(), REQUEST_TIMEOUT);
     NodeReport report =
         collector.sendRequests(List.of(node), StatusRequest.GET_STATUS).join().getFirst();
@@ -119,7 +131,9 @@ public final class ReplaceNodeCommand extends ClusterCommand {
             node.id(),
             current.incarnation() + 1,
             new SecureRandom().nextInt(1, Integer.MAX_VALUE),
-            port);
+            port,
+            labeled.zone(),
+            labeled.rack());
     replacement.checkAgainst(connection.getDeployment().addresses());
     return replacement;
   }

@@ -32,11 +32,13 @@ public final class StatusCommand extends ClusterCommand {
 
   @Override
   public Integer call() throws IOException {
-    ClusterStatus status;
+    StatusDocument document;
     try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
-      status = new StatusCollector(connection.getSession(), timeout).collectStatus().join();
+      ClusterStatus status =
+          new StatusCollector(connection.getSession(), timeout).collectStatus().join();
+      document =
+          StatusDocument.fromStatus(status, connection.getDeployment(), getClusterDirectory());
     }
-    StatusDocument document = StatusDocument.fromStatus(status, getClusterDirectory());
     switch (format.getFormat()) {
       case JSON -> JsonOutput.printDocument(getOut(), document);
       case CSV, SPREADSHEET -> printRows(document);
@@ -71,7 +73,10 @@ public final class StatusCommand extends ClusterCommand {
               "pid",
               "led_groups",
               "data_directory",
-              "max_cluster_version")) {
+              "max_cluster_version",
+              "zone",
+              "rack",
+              "slow")) {
         for (StatusDocument.Node node : document.nodes()) {
           long ledCount = document.countLedGroups(node);
           rows.writeRow(
@@ -81,7 +86,10 @@ public final class StatusCommand extends ClusterCommand {
               node.pid(),
               ledCount,
               node.dataDirectory(),
-              node.maxClusterVersion());
+              node.maxClusterVersion(),
+              node.zone(),
+              node.rack(),
+              node.slow());
         }
       }
     }
@@ -102,6 +110,24 @@ public final class StatusCommand extends ClusterCommand {
     if (document.clusterVersion() > 0) {
       getOut().println("Cluster version: " + document.clusterVersion());
     }
+    getOut().println("Survives the loss of any one zone: " + describeZoneRule(document));
+    document.zoneViolations().forEach(violation -> getOut().println("  " + violation));
+    document.nodes().stream()
+        .filter(StatusDocument.Node::slow)
+        .forEach(
+            node ->
+                getOut()
+                    .println(
+                        "Slow: "
+                            + node.name()
+                            + " leads only if no other node can; check its disk, CPU and network"));
     document.problems().forEach(problem -> getOut().println("Problem: " + problem));
+  }
+
+  private static String describeZoneRule(StatusDocument document) {
+    if (document.toleratesZoneLoss() == null) {
+      return "unknown, because no node has a zone";
+    }
+    return document.toleratesZoneLoss() ? "yes" : "no";
   }
 }

@@ -1,14 +1,21 @@
 package com.rivanne.cli.status;
 
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.configuration.ClusterDirectory;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.configuration.PidFile;
+import com.rivanne.configuration.ZoneRule;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.GroupView;
 import com.rivanne.operator.status.NodeReport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The output of {@code rivanne status}. The JSON keys are the component names in snake case. */
@@ -19,6 +26,8 @@ record StatusDocument(
     boolean settlementStalled,
     List<Integer> blockingShards,
     List<String> problems,
+    @Nullable Boolean toleratesZoneLoss,
+    List<String> zoneViolations,
     List<Node> nodes,
     List<Shard> shards,
     Ledger ledger) {
@@ -29,7 +38,10 @@ record StatusDocument(
       String state,
       @Nullable Long pid,
       @Nullable String dataDirectory,
-      @Nullable Integer maxClusterVersion) {}
+      @Nullable Integer maxClusterVersion,
+      @Nullable String zone,
+      @Nullable String rack,
+      boolean slow) {}
 
   record Shard(
       int shard,
@@ -41,7 +53,9 @@ record StatusDocument(
 
   record Ledger(@Nullable String leader, List<String> replicas, long term, int clusterVersion) {}
 
-  static StatusDocument fromStatus(ClusterStatus status, ClusterDirectory directory) {
+  static StatusDocument fromStatus(
+      ClusterStatus status, Deployment deployment, ClusterDirectory directory) {
+    List<String> zoneViolations = describeZoneViolations(status, deployment);
     GroupView ledger = status.getLedger();
     return new StatusDocument(
         status.getClusterVersion(),
@@ -50,7 +64,11 @@ record StatusDocument(
         status.isSettlementStalled(),
         status.getBlockingShards(),
         status.describeAllProblems(),
-        status.getNodes().stream().map(report -> describeNode(report, directory)).toList(),
+        deployment.listZones().isEmpty() ? null : Boolean.valueOf(zoneViolations.isEmpty()),
+        zoneViolations,
+        status.getNodes().stream()
+            .map(report -> describeNode(report, deployment.getAddresses(report.node()), directory))
+            .toList(),
         status.getShards().stream().map(StatusDocument::describeShard).toList(),
         new Ledger(
             ledger.findLeaderName(),
@@ -65,7 +83,27 @@ record StatusDocument(
         + (node.name().equals(ledger.leader()) ? 1 : 0);
   }
 
-  private static Node describeNode(NodeReport report, ClusterDirectory directory) {
+  /** Counts the present voters, and of those only the ones that have caught up. */
+  private static List<String> describeZoneViolations(ClusterStatus status, Deployment deployment) {
+    Map<NodeConfig, NodeReport> reportsByNode =
+        status.getNodes().stream().collect(Collectors.toMap(NodeReport::node, report -> report));
+    return new ZoneRule(
+            deployment,
+            status::getVoterIds,
+            (node, groupId) -> isAvailable(reportsByNode.get(node), groupId))
+        .describeViolations();
+  }
+
+  private static boolean isAvailable(@Nullable NodeReport report, int groupId) {
+    return report != null
+        && (report.node().role() == Role.GATEWAY
+            ? report.getState() == NodeReport.State.UP
+            : report.getGroups().stream()
+                .anyMatch(group -> group.groupId() == groupId && group.current()));
+  }
+
+  private static Node describeNode(
+      NodeReport report, NodeAddresses addresses, ClusterDirectory directory) {
     String name = report.node().name();
     // A local process that does not answer, such as a paused one, still has a process ID.
     OptionalLong processId =
@@ -80,7 +118,10 @@ record StatusDocument(
         report.getState().getLabel(),
         processId.isPresent() ? Long.valueOf(processId.getAsLong()) : null,
         isLocal ? dataDirectory.toString() : null,
-        report.status() == null ? null : Integer.valueOf(report.status().maxClusterVersion()));
+        report.status() == null ? null : Integer.valueOf(report.status().maxClusterVersion()),
+        addresses.zone(),
+        addresses.rack(),
+        report.isSlow());
   }
 
   private static Shard describeShard(GroupView shard) {

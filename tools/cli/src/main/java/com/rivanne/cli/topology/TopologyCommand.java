@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** The base of the commands that change a running cluster's matching nodes or replicas. */
+/** The base of the commands that change a running cluster's nodes or replicas. */
 abstract class TopologyCommand extends ClusterCommand {
   @Option(
       names = "--timeout",
@@ -41,8 +41,6 @@ abstract class TopologyCommand extends ClusterCommand {
 
   final void executePlan(TopologyChange change, PlacementPlanner planner)
       throws IOException, InterruptedException {
-    change.publishRevision(planner.getResult());
-    change.waitForMoves(timeout);
-    change.waitForDeletions();
+    change.moveReplicas(planner.getResult(), timeout);
   }
 }

@@ -99,6 +99,12 @@ public final class FaultTestCommand extends ClusterCommand {
     if (kinds.isEmpty()) {
       throw new InputException("--kinds move_replicas needs --matching-nodes 4 or more");
     }
+    if (deployment.listZones().isEmpty()) {
+      kinds.removeIf(FaultKind::needsZones);
+    }
+    if (kinds.isEmpty()) {
+      throw new InputException("zone faults in --kinds need zones, and so --gateways 2 or more");
+    }
     long seed = recordingOptions.seed;
     Path outputDirectory = outputOption != null ? outputOption : Path.of("fault-test-" + seed);
     if (!FileStatus.isMissingOrEmpty(outputDirectory)) {

@@ -11,6 +11,7 @@ import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.ClusterFileResolver;
 import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.ZoneRule;
 import com.rivanne.deployment.planning.DeploymentPlanner;
 import com.rivanne.deployment.planning.HostEntry;
 import com.rivanne.transport.Endpoint;
@@ -48,6 +49,7 @@ class DeployTest {
       l4.invalid;ledger;west;r2;2
       l5.invalid;ledger;north;r1;2
       g1.invalid;gateway;east;r1;6;trade.invalid
+      g2.invalid;gateway;west;r3;8
       """;
 
   @TempDir private Path temporaryDirectory;
@@ -65,13 +67,25 @@ class DeployTest {
 
     Deployment deployment = ClusterFileReader.readDeployment(getBundle("ledger-1"));
     for (int shard = 0; shard < 64; shard++) {
-      assertThat(listDomains(deployment, shard)).containsExactlyInAnyOrder("east", "west", "north");
+      assertThat(deployment.config().getReplicaNodeIds(shard))
+          .map(id -> deployment.addresses().get(id).zone())
+          .containsExactlyInAnyOrder("east", "west", "north");
     }
     var ledger = deployment.getAddresses(deployment.getNode("ledger-1"));
-    assertThat(ledger.zone()).isEqualTo("east/r1");
+    assertThat(ledger.zone()).isEqualTo("east");
+    assertThat(ledger.rack()).isEqualTo("r1");
     assertThat(ledger.nodePort().advertised()).hasToString("m1.invalid:7010");
     assertThat(deployment.getGatewayAddresses())
-        .containsExactly(new Address("trade.invalid", 7001));
+        .containsExactly(new Address("trade.invalid", 7001), new Address("g2.invalid", 7001));
+  }
+
+  @Test
+  void shouldSpreadTheLedgerOverZonesWithoutRacks() throws IOException {
+    deployHosts(HOSTS.replaceAll(";r\\d;", ";;")).assertSuccess();
+
+    Deployment deployment = ClusterFileReader.readDeployment(getBundle("ledger-1"));
+    assertThat(deployment.listZones()).containsExactly("east", "west", "north");
+    assertThat(new ZoneRule(deployment).describeViolations()).isEmpty();
   }
 
   @Test
@@ -148,10 +162,10 @@ class DeployTest {
   void shouldRefuseAnEditThatPutsTwoReplicasInOneZone() throws IOException {
     deployHosts(HOSTS).assertSuccess();
     Path file = getDirectory().getConfigFile();
-    Files.writeString(file, Files.readString(file).replaceFirst("\"west\"", "\"EAST\""));
+    Files.writeString(file, Files.readString(file).replace("\"west\"", "\"EAST\""));
 
     CommandResult.runCommand(getDirectory(), "bundle")
-        .assertBadInput("two replicas in zone 'east'");
+        .assertBadInput("two replicas in zone 'east/r");
   }
 
   @ParameterizedTest
@@ -160,12 +174,13 @@ class DeployTest {
       textBlock =
           """
           ledger;east;r2    | ledger;east;r1   | needs a zone or rack of its own
-          ledger;west;r2    | ledger;east;r3   | must keep a majority without that zone
-          matching;west;r2  | matching;east;r3 | must keep a majority without that zone
+          ledger;west;r2    | ledger;east;r3   | the ledger would have no majority without zone 'east'
+          matching;west;r2  | matching;east;r3 | would have no majority without zone 'east' (matching-
+          gateway;west;r3   | gateway;east;r3  | no gateway would remain without zone 'east'
           gateway;east;r1   | gateway;;        | line 15, column 1
           g1.invalid        | m3.invalid       | is in 'west/r1' in an earlier row
           g1.invalid        | g1.invalid:7000  | without a port
-          gateway;east;r1;6 | ledger;east;r3;6 | 1 to 256 gateway nodes
+          ;gateway;         | ;ledger;         | 1 to 256 gateway nodes
           r1;6              | r1;0             | is not a whole number
           """)
   void shouldRefuseABadHostListAndWriteNothing(String text, String replacement, String message)

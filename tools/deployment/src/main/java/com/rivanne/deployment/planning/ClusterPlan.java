@@ -6,18 +6,52 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.NodeAddresses;
+import com.rivanne.configuration.ZoneRule;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
-/** The size of a new cluster. */
+/**
+ * The size of a new cluster.
+ *
+ * @param zoneCount each role's nodes take the zones in turn; 0 for a cluster without zones
+ */
 public record ClusterPlan(
     int shardCount,
     int matchingNodeCount,
     int gatewayCount,
     int firmCount,
-    List<InstrumentConfig> instruments) {
+    List<InstrumentConfig> instruments,
+    int zoneCount) {
   private static final int LEDGER_NODE_COUNT = 5;
+
+  /** Gives each matching node a zone, unless one gateway is a single point of failure anyway. */
+  public ClusterPlan(
+      int shardCount,
+      int matchingNodeCount,
+      int gatewayCount,
+      int firmCount,
+      List<InstrumentConfig> instruments) {
+    this(
+        shardCount,
+        matchingNodeCount,
+        gatewayCount,
+        firmCount,
+        instruments,
+        gatewayCount > 1 ? matchingNodeCount : 0);
+  }
+
+  /** Returns the name of a local cluster's zone, whose {@code number} counts from 1. */
+  public static String formatZoneName(int number) {
+    return "zone-" + number;
+  }
+
+  public ClusterPlan withZoneCount(int count) {
+    return new ClusterPlan(
+        shardCount, matchingNodeCount, gatewayCount, firmCount, instruments, count);
+  }
 
   /** Names the nodes, sizes them to {@code machine} and gives them free loopback ports. */
   public Deployment createDeployment(Machine machine) {
@@ -33,8 +67,11 @@ public record ClusterPlan(
 
     PortAllocator ports = new PortAllocator();
     List<NodeAddresses> addresses = new ArrayList<>();
+    Map<Role, Integer> countsByRole = new EnumMap<>(Role.class);
     for (NodeConfig node : nodes) {
-      addresses.add(ports.allocateAddresses(node.role()));
+      int indexInRole = countsByRole.merge(node.role(), 1, Integer::sum) - 1;
+      String zone = zoneCount == 0 ? null : formatZoneName(1 + indexInRole % zoneCount);
+      addresses.add(ports.allocateAddresses(node.role()).withLabels(zone, null));
     }
     ClusterConfig config =
         new ClusterConfig(
@@ -44,7 +81,9 @@ public record ClusterPlan(
             instruments,
             firmCount,
             machine.getElectionTimeoutMs(nodes.size()));
-    return new Deployment(config, addresses);
+    Deployment deployment = new Deployment(config, addresses);
+    ZoneRule.checkDeployment(deployment);
+    return deployment;
   }
 
   private static void addNodes(List<NodeConfig> nodes, Role role, int nodeCount, int loopCount) {

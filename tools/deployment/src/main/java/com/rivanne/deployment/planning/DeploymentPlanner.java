@@ -8,9 +8,11 @@ import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.Listener;
 import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.configuration.NodeAddresses.Port;
+import com.rivanne.configuration.ZoneRule;
 import com.rivanne.console.InputException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,15 +32,13 @@ public final class DeploymentPlanner {
     List<HostEntry> ledger = selectRole(entries, Role.LEDGER, 3, 7);
     List<HostEntry> gateways = selectRole(entries, Role.GATEWAY, 1, 256);
     DomainLayout matchingLayout = new DomainLayout(matching, replicaCount);
-    DomainLayout ledgerLayout = new DomainLayout(ledger, ledger.size());
+    checkLedgerRacks(ledger);
 
     DeploymentPlanner planner = new DeploymentPlanner();
     int replicasPerNode = Math.ceilDiv(totalReplicaCount, matching.size());
-    matching.forEach(
-        entry -> planner.addNode(entry, matchingLayout.getDomain(entry), replicasPerNode));
-    ledger.forEach(entry -> planner.addNode(entry, ledgerLayout.getDomain(entry), 1));
-    gateways.forEach(
-        entry -> planner.addNode(entry, entry.rack(), NodeConfig.MAX_EVENT_LOOP_COUNT));
+    matching.forEach(entry -> planner.addNode(entry, replicasPerNode));
+    ledger.forEach(entry -> planner.addNode(entry, 1));
+    gateways.forEach(entry -> planner.addNode(entry, NodeConfig.MAX_EVENT_LOOP_COUNT));
     ClusterConfig config =
         new ClusterConfig(
             UUID.randomUUID(),
@@ -47,7 +47,27 @@ public final class DeploymentPlanner {
             venue.instruments(),
             venue.firmCount(),
             Machine.ELECTION_TIMEOUT_MS);
-    return new Deployment(config, planner.addresses);
+    Deployment deployment = new Deployment(config, planner.addresses);
+    // Fewer zones cannot hold a majority without one, so the racks are the failure domains.
+    if (deployment.listZones().size() >= replicaCount) {
+      ZoneRule.checkDeployment(deployment);
+    }
+    return deployment;
+  }
+
+  /** Ledger nodes without a rack may share a zone, if the zone rule limits their number. */
+  private static void checkLedgerRacks(List<HostEntry> ledger) {
+    long zoneCount =
+        ledger.stream().map(HostEntry::zone).filter(zone -> !zone.isEmpty()).distinct().count();
+    Map<String, HostEntry> entriesByRack = new HashMap<>();
+    for (HostEntry entry : ledger) {
+      HostEntry other = entriesByRack.put(entry.getRackPath(), entry);
+      if (other != null && (!entry.rack().isEmpty() || zoneCount < ShardPlacement.REPLICA_COUNT)) {
+        throw new InputException(
+            "the ledger nodes on %s and %s are both in '%s', but each needs a zone or rack of its own"
+                .formatted(other.address().host(), entry.address().host(), entry.getRackPath()));
+      }
+    }
   }
 
   private static List<HostEntry> selectRole(
@@ -61,7 +81,7 @@ public final class DeploymentPlanner {
     return selected;
   }
 
-  private void addNode(HostEntry entry, String domain, int maxLoopCount) {
+  private void addNode(HostEntry entry, int maxLoopCount) {
     Role role = entry.role();
     long number = 1 + nodes.stream().filter(node -> node.role() == role).count();
     // The other cores serve the disk workers, the collector and the kernel's network stack.
@@ -79,7 +99,14 @@ public final class DeploymentPlanner {
       listeners.put(Listener.FIX, createPortForFirms(entry, 4));
     }
     addresses.add(
-        new NodeAddresses(createInternalPort(entry, 0), clientPort, listeners, 0, domain));
+        new NodeAddresses(
+            createInternalPort(entry, 0),
+            clientPort,
+            listeners,
+            0,
+            0,
+            entry.zone().isEmpty() ? null : entry.zone(),
+            entry.rack().isEmpty() ? null : entry.rack()));
   }
 
   /** Each shard takes neighbors in {@code nodeIdCycle}. */

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The failure domains of the nodes of one role: their zones if those suffice, else their racks. */
+/** The failure domains of the matching nodes: their zones if those suffice, else their racks. */
 final class DomainLayout {
   private final List<HostEntry> entries;
   private final int maxNodesPerDomain;
@@ -22,23 +22,11 @@ final class DomainLayout {
     boolean doZonesSuffice =
         entries.stream().noneMatch(entry -> entry.zone().isEmpty())
             && groupIndexes(HostEntry::zone).getFirst().size() <= maxNodesPerDomain;
-    domainOfEntry = doZonesSuffice ? HostEntry::zone : HostEntry::rack;
+    domainOfEntry = doZonesSuffice ? HostEntry::zone : HostEntry::getRackPath;
     checkLargestGroup(
         groupIndexes(domainOfEntry),
         maxNodesPerDomain,
         "each of a group's " + replicaCount + " replicas needs a zone or rack of its own");
-    List<List<Integer>> zones = groupIndexes(HostEntry::zone);
-    if (zones.size() >= 3) {
-      // Only if every node is in the one group does the count of a zone's nodes bound its replicas.
-      checkLargestGroup(
-          zones,
-          entries.size() == replicaCount ? (replicaCount - 1) / 2 : maxNodesPerDomain,
-          "every group must keep a majority without that zone");
-    }
-  }
-
-  String getDomain(HostEntry entry) {
-    return domainOfEntry.apply(entry);
   }
 
   /**

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address the node port; the node's other ports follow it
  * @param zone empty if the list has only racks
- * @param rack includes the zone, because rack names can repeat between zones
+ * @param rack empty if the list has only zones
  * @param clientHost the name under which firms reach a gateway, if it is not the host's
  */
 public record HostEntry(
@@ -21,4 +21,9 @@ public record HostEntry(
     @Nullable String clientHost) {
   /** The number of consecutive ports that a node reserves. */
   static final int PORT_COUNT = 10;
+
+  /** Returns the zone and the rack, because rack names can repeat between zones. */
+  String getRackPath() {
+    return zone + (zone.isEmpty() || rack.isEmpty() ? "" : "/") + rack;
+  }
 }

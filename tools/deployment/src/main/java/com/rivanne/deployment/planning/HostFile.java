@@ -55,8 +55,8 @@ public final class HostFile {
     }
     String host = readHost(HOST);
     String zone = readDomain(ZONE);
-    String rack = zone + (csv.hasValue(ZONE) && csv.hasValue(RACK) ? "/" : "") + readDomain(RACK);
-    if (rack.isEmpty()) {
+    String rack = readDomain(RACK);
+    if (zone.isEmpty() && rack.isEmpty()) {
       throw csv.createError(HOST, "needs a value in the column zone or rack");
     }
     List<HostEntry> neighbors =
@@ -66,8 +66,8 @@ public final class HostFile {
             ? readInt(PORT, MAX_PORT)
             : DEFAULT_PORT + neighbors.size() * HostEntry.PORT_COUNT;
     for (HostEntry neighbor : neighbors) {
-      if (!neighbor.rack().equals(rack)) {
-        throw csv.createError(HOST, "is in '" + neighbor.rack() + "' in an earlier row");
+      if (!neighbor.zone().equals(zone) || !neighbor.rack().equals(rack)) {
+        throw csv.createError(HOST, "is in '" + neighbor.getRackPath() + "' in an earlier row");
       }
       if (Math.abs(neighbor.address().port() - port) < HostEntry.PORT_COUNT) {
         throw csv.createError(
@@ -96,7 +96,7 @@ public final class HostFile {
 
   private String readDomain(String column) {
     try {
-      return csv.hasValue(column) ? FailureDomains.parseZone(csv.getText(column)) : "";
+      return csv.hasValue(column) ? FailureDomains.parseLabel(csv.getText(column)) : "";
     } catch (InputException _) {
       throw csv.createError(column, "may have only letters, digits, spaces, '.', '_', '-' and '/'");
     }

@@ -2,6 +2,7 @@ package com.rivanne.deployment.planning;
 
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.ZoneRule;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
 import java.util.ArrayList;
@@ -9,9 +10,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Plans few moves of replicas, and never puts two replicas of a shard in one failure domain. */
+/** Plans few moves of replicas, each of which keeps the {@link ZoneRule} and separate racks. */
 public final class PlacementPlanner {
   private record Move(int shard, NodeConfig source, NodeConfig target) {}
 
@@ -53,8 +56,8 @@ public final class PlacementPlanner {
       }
     } else if (!isAllowed(move)) {
       throw new InputException(
-          "shard %d already has a replica in the failure domain '%s'"
-              .formatted(shard, deployment.getFailureDomain(target)));
+          "shard %d already has a replica in the failure domain '%s'; its replicas are %s"
+              .formatted(shard, deployment.getZone(target), describeReplicas(shard)));
     } else if (!availableNodes.contains(target)) {
       throw new CommandException(target.name() + " is not a running matching node");
     } else {
@@ -75,8 +78,8 @@ public final class PlacementPlanner {
               .orElseThrow(
                   () ->
                       new CommandException(
-                          "no running matching node in a free failure domain can take shard %d from %s; add one first"
-                              .formatted(shard, source.name()))));
+                          "no running matching node in a free failure domain can take shard %d from %s; its replicas are %s; add one first"
+                              .formatted(shard, source.name(), describeReplicas(shard)))));
     }
   }
 
@@ -125,11 +128,34 @@ public final class PlacementPlanner {
   }
 
   private boolean isAllowed(Move move) {
-    return !move.source().equals(move.target())
-        && shardReplicas.get(move.shard()).stream()
-            .filter(nodeId -> nodeId != move.source().id())
-            .map(nodeId -> deployment.getFailureDomain(deployment.config().getNode(nodeId)))
-            .noneMatch(deployment.getFailureDomain(move.target())::equals);
+    return isMoveAllowed(
+        deployment, shardReplicas.get(move.shard()), move.source().id(), move.target().id());
+  }
+
+  /** Returns whether a shard on {@code nodeIds} may move its replica from one node to the other. */
+  public static boolean isMoveAllowed(
+      Deployment deployment, List<Integer> nodeIds, int sourceId, int targetId) {
+    List<Integer> movedIds = nodeIds.stream().map(id -> id == sourceId ? targetId : id).toList();
+    IntFunction<String> domainById =
+        id -> deployment.getFailureDomain(deployment.config().getNode(id));
+    return sourceId != targetId
+        && nodeIds.stream()
+            .filter(id -> id != sourceId)
+            .noneMatch(id -> domainById.apply(id).equals(domainById.apply(targetId)))
+        && (ZoneRule.toleratesZoneLoss(deployment, movedIds)
+            || !ZoneRule.toleratesZoneLoss(deployment, nodeIds));
+  }
+
+  private String describeReplicas(int shard) {
+    return shardReplicas.get(shard).stream()
+        .map(deployment.config()::getNode)
+        .map(
+            node ->
+                node.name()
+                    + (deployment.getAddresses(node).zone() == null
+                        ? ""
+                        : " in " + deployment.getZone(node)))
+        .collect(Collectors.joining(", "));
   }
 
   private void applyMove(Move move) {

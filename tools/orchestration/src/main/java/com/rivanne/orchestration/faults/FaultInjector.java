@@ -4,6 +4,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.console.CommandException;
+import com.rivanne.deployment.planning.PlacementPlanner;
 import com.rivanne.operator.status.ClusterStatus;
 import com.rivanne.operator.status.NodeReport;
 import com.rivanne.orchestration.temporary.ProxyNetwork;
@@ -87,6 +88,7 @@ final class FaultInjector {
         cluster.getNetwork().losePackets(node);
         yield confirmWithheld(List.of(node), cluster.getConfig().nodes(), node.name());
       }
+      case ZONE_KILL, ZONE_PAUSE, ZONE_ISOLATION -> failZone(kind, node);
       case WIPED_DISK, ROLLED_BACK_DISK, BIT_FLIP -> damageDisk(kind, node, random);
       case ISOLATION, ONE_WAY_PARTITION, PARTIAL_PARTITION, LEDGER_PARTITION, SPLIT ->
           applyPartition(Partition.drawPartition(kind, node, cluster.getConfig(), random));
@@ -102,11 +104,9 @@ final class FaultInjector {
     for (NodeConfig node : List.copyOf(pausedNodes)) {
       resumeNode(node);
     }
-    for (Process throttle : throttlesByNode.values()) {
-      throttle.destroy();
-      throttle.waitFor();
+    for (NodeConfig node : List.copyOf(throttlesByNode.keySet())) {
+      stopThrottle(node);
     }
-    throttlesByNode.clear();
     for (NodeConfig node : slowDiskNodes) {
       cluster.setSyncDelay(node, 0);
     }
@@ -145,6 +145,38 @@ final class FaultInjector {
         .or(() -> candidates.stream().findFirst());
   }
 
+  /** Fails all nodes in the zone of {@code member}. */
+  private Optional<String> failZone(FaultKind kind, NodeConfig member)
+      throws IOException, InterruptedException {
+    String zone = cluster.getDeployment().getZone(member);
+    List<NodeConfig> nodes = new ArrayList<>(cluster.getDeployment().listZoneNodes(zone));
+    if (kind == FaultKind.ZONE_ISOLATION) {
+      List<NodeConfig> others = new ArrayList<>(cluster.getConfig().nodes());
+      others.removeAll(nodes);
+      return applyPartition(new Partition(nodes, others, true)).map(_ -> zone);
+    }
+    for (NodeConfig node : nodes) {
+      stopThrottle(node);
+    }
+    if (kind == FaultKind.ZONE_KILL) {
+      return killNodes(nodes, zone);
+    }
+    nodes.removeAll(killedNodes);
+    for (NodeConfig node : nodes) {
+      cluster.pauseNode(node);
+      pausedNodes.add(node);
+    }
+    return confirmUnresponsive(nodes, zone);
+  }
+
+  private void stopThrottle(NodeConfig node) throws InterruptedException {
+    Process throttle = throttlesByNode.remove(node);
+    if (throttle != null) {
+      throttle.destroy();
+      throttle.waitFor();
+    }
+  }
+
   private Optional<String> damageDisk(FaultKind kind, NodeConfig node, Random random)
       throws IOException, InterruptedException {
     if (kind == FaultKind.ROLLED_BACK_DISK && (random.nextBoolean() || !disks.hasBackup(node))) {
@@ -174,8 +206,13 @@ final class FaultInjector {
       List<Integer> nodeIds = new ArrayList<>(currentIds);
       List<NodeConfig> targets = shuffleNodes(config.getNodes(Role.MATCHING), random);
       targets.removeIf(target -> currentIds.contains(target.id()));
+      int index = random.nextInt(nodeIds.size());
+      targets.removeIf(
+          target ->
+              !PlacementPlanner.isMoveAllowed(
+                  cluster.getDeployment(), currentIds, currentIds.get(index), target.id()));
       if (!targets.isEmpty() && random.nextBoolean()) {
-        nodeIds.set(random.nextInt(nodeIds.size()), targets.getFirst().id());
+        nodeIds.set(index, targets.getFirst().id());
         moveCount++;
       }
       shardReplicas.add(nodeIds);

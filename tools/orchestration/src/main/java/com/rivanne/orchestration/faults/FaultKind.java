@@ -20,7 +20,14 @@ public enum FaultKind {
   MOVE_REPLICAS,
   SLOW_DISK,
   THROTTLED_CPU,
-  PACKET_LOSS;
+  PACKET_LOSS,
+  ZONE_KILL,
+  ZONE_PAUSE,
+  ZONE_ISOLATION;
+
+  public boolean needsZones() {
+    return this == ZONE_KILL || this == ZONE_PAUSE || this == ZONE_ISOLATION;
+  }
 
   boolean damagesDisk() {
     return this == WIPED_DISK || this == ROLLED_BACK_DISK || this == BIT_FLIP;

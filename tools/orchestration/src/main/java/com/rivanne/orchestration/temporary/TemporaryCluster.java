@@ -79,6 +79,11 @@ public final class TemporaryCluster implements AutoCloseable {
     return deployment.config();
   }
 
+  /** Returns the deployment with which the cluster was created. */
+  public Deployment getDeployment() {
+    return deployment;
+  }
+
   public OperatorSession getOperatorSession() {
     return connection.getSession();
   }

@@ -1,0 +1,59 @@
+package com.rivanne.deployment.planning;
+
+import com.rivanne.configuration.Deployment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Divides a change of the placement into revisions. A Raft group exchanges its voters in the order
+ * in which the new ones catch up, so two moves of one shard could leave one zone with its majority
+ * for the duration of a download.
+ */
+public final class MoveSequencer {
+  private MoveSequencer() {}
+
+  /**
+   * Returns the next revision on the way from {@code current} to {@code target}. Replicas on {@code
+   * downNodeIds} move first, because a revision that still needs them might never complete.
+   */
+  public static Deployment planNextRevision(
+      Deployment current, Deployment target, Set<Integer> downNodeIds) {
+    return current.withShardReplicas(
+        IntStream.range(0, current.config().getShardCount())
+            .mapToObj(
+                shard ->
+                    planShard(
+                        current,
+                        current.config().getReplicaNodeIds(shard),
+                        target.config().getReplicaNodeIds(shard),
+                        downNodeIds))
+            .toList());
+  }
+
+  private static List<Integer> planShard(
+      Deployment deployment,
+      List<Integer> currentIds,
+      List<Integer> targetIds,
+      Set<Integer> downNodeIds) {
+    List<Integer> leavingIds =
+        currentIds.stream()
+            .filter(id -> !targetIds.contains(id))
+            .sorted(Comparator.comparing(id -> !downNodeIds.contains(id)))
+            .toList();
+    List<Integer> joiningIds = targetIds.stream().filter(id -> !currentIds.contains(id)).toList();
+    List<List<Integer>> allowedSteps = new ArrayList<>();
+    for (int leavingId : leavingIds) {
+      for (int joiningId : joiningIds) {
+        if (PlacementPlanner.isMoveAllowed(deployment, currentIds, leavingId, joiningId)) {
+          allowedSteps.add(
+              currentIds.stream().map(id -> id == leavingId ? joiningId : id).toList());
+        }
+      }
+    }
+    boolean isAnyOrderAllowed = allowedSteps.size() == leavingIds.size() * joiningIds.size();
+    return isAnyOrderAllowed || allowedSteps.isEmpty() ? targetIds : allowedSteps.getFirst();
+  }
+}
