@@ -247,4 +247,12 @@
     <field name="state" id="1" type="uint8" description="0 present, 1 unverified, 2 absent"/>
     <field name="absentMs" id="2" type="uint16" description="If absent, the time since the disconnect; at most 60,000"/>
   </sbe:message>
+
+  <sbe:message name="GatewayList" id="24" sinceVersion="2" description="Gateway: follows LogonAccepted, and is repeated when gateways are added or removed">
+    <field name="revision" id="1" type="int32" description="A list with a lower one is outdated"/>
+    <group name="gateways" id="2">
+      <field name="port" id="1" type="uint16"/>
+      <data name="host" id="2" type="longText"/>
+    </group>
+  </sbe:message>
 </sbe:messageSchema>

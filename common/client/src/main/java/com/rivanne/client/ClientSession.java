@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -42,6 +43,7 @@ public final class ClientSession {
   private final SessionListener listener;
   private final GatewayLink link;
   private final GatewayProbe probe;
+  private final GatewayDirectory directory = new GatewayDirectory();
   private final @Nullable KeepaliveLink keepalive; // Only with cancel-on-disconnect in the options.
   private final RequestRouter requests;
   private final PendingQueries queries;
@@ -63,7 +65,7 @@ public final class ClientSession {
     logon = new SessionLogon(resources, link, token, streamId, new LogonListener());
     logon.setCancelOnDisconnect(options.cancelOnDisconnect());
     subscriptions = new SessionSubscriptions(resources, link, logon, listener);
-    probe = new GatewayProbe(resources, gateways.get(0), token, this::returnToPreferredGateway);
+    probe = new GatewayProbe(resources, link, token, this::returnToPreferredGateway);
     keepalive =
         options.cancelOnDisconnect() == null
             ? null
@@ -289,6 +291,19 @@ public final class ClientSession {
     }
   }
 
+  private void updateGateways(GatewayList list) {
+    if (!resources.followsGatewayLists) {
+      return;
+    }
+    List<Endpoint.ClientPort> updated =
+        directory.applyList(
+            link.getGateways(), resources.shareGatewayList(list), resources.loop.getRandom());
+    if (!updated.equals(link.getGateways())) {
+      link.setGateways(updated);
+      probe.close();
+    }
+  }
+
   private void returnToPreferredGateway() {
     link.startReturning();
     reconnectIfDrained();
@@ -347,7 +362,7 @@ public final class ClientSession {
     public void onFrame(ByteReader frame) {
       MessageDecoder decoder = resources.decoder;
       MessageType type = decoder.wrap(frame);
-      if (logon.tryAdvanceCorrection(type)) {
+      if (type != MessageType.GATEWAY_LIST && logon.tryAdvanceCorrection(type)) {
         return;
       }
       switch (type) {
@@ -380,6 +395,7 @@ public final class ClientSession {
           result.matches().forEach(match -> logon.checkInstrument(match.instrumentId()));
           queries.onAnswer(result);
         }
+        case GATEWAY_LIST -> updateGateways(decoder.readGatewayList());
         case CLUSTER_IDENTITY -> logon.onClusterIdentity(decoder);
         case LOGON_ACCEPTED -> logon.onLogonAccepted(decoder);
         case SESSION_ERROR -> handleSessionError(decoder.readSessionError());

@@ -55,7 +55,6 @@ final class GatewayLink {
   }
 
   private final LoopResources resources;
-  private final List<Endpoint.ClientPort> gateways;
   private final long heartbeatTimeoutNs;
   private final boolean monitored;
   private final boolean mayReturn;
@@ -67,6 +66,7 @@ final class GatewayLink {
   private @Nullable Attempt attempt;
   // A connection to the next gateway, without a logon. Its TLS handshake overlaps a timeout.
   private @Nullable Attempt standby;
+  private List<Endpoint.ClientPort> gateways;
   private int gatewayIndex;
   private long backoffNs = MIN_BACKOFF_NS;
   private boolean loggedOn;
@@ -127,6 +127,25 @@ final class GatewayLink {
     List<Endpoint.ClientPort> rotatedGateways = new ArrayList<>(gateways);
     Collections.rotate(rotatedGateways, -getNextGatewayIndex());
     return rotatedGateways;
+  }
+
+  /** Returns the gateways, the preferred one first. */
+  List<Endpoint.ClientPort> getGateways() {
+    return gateways;
+  }
+
+  /** Keeps the current connection, and so its gateway even if {@code updated} lacks it. */
+  void setGateways(List<Endpoint.ClientPort> updated) {
+    Endpoint.ClientPort current = gateways.get(gatewayIndex);
+    gateways = new ArrayList<>(updated);
+    if (!gateways.contains(current)) {
+      gateways.add(current);
+    }
+    gatewayIndex = gateways.indexOf(current);
+    dropStandby();
+    if (returning) {
+      cancelReturn();
+    }
   }
 
   boolean isLoggedOn() {
@@ -217,8 +236,7 @@ final class GatewayLink {
 
   void checkTimeouts(long nowNs, boolean hasPendingMessages) {
     if (returning && nowNs - returnDeadlineNs >= 0) {
-      returning = false;
-      drainReason = null;
+      cancelReturn();
     }
     // Leaving early needs another gateway, and could exceed a cancel-on-disconnect grace period.
     boolean mayLeaveEarly = loggedOn && gateways.size() > 1 && !monitored && isReading();
@@ -395,6 +413,11 @@ final class GatewayLink {
     writeHeartbeat();
     heartbeatSentAtNs = nowNs;
     getConnection().flushFrames();
+  }
+
+  private void cancelReturn() {
+    returning = false;
+    drainReason = null;
   }
 
   private boolean isGatewaySilent() {

@@ -6,30 +6,28 @@ import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.MessageType;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
-import com.rivanne.transport.Endpoint;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tests whether a session's preferred gateway accepts logons again, on a connection of its own so
- * that a failure costs the session nothing. Owned by the session's event loop.
+ * Tests whether a session's preferred gateway accepts logons, on a connection of its own so that a
+ * failure costs the session nothing. Owned by the session's event loop.
  */
 final class GatewayProbe implements ConnectionHandler {
   // Each interval is drawn from once to twice this, and is also the timeout of a probe.
   private static final long MIN_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final LoopResources resources;
-  private final Endpoint.ClientPort gateway;
+  private final GatewayLink link;
   private final String token;
   private final Runnable onAccepted;
   private @Nullable Connection connection;
   private boolean scheduled;
   private long nextProbeAtNs;
 
-  GatewayProbe(
-      LoopResources resources, Endpoint.ClientPort gateway, String token, Runnable onAccepted) {
+  GatewayProbe(LoopResources resources, GatewayLink link, String token, Runnable onAccepted) {
     this.resources = resources;
-    this.gateway = gateway;
+    this.link = link;
     this.token = token;
     this.onAccepted = onAccepted;
   }
@@ -71,7 +69,7 @@ final class GatewayProbe implements ConnectionHandler {
     ReferenceData known = resources.referenceData;
     long streamId = resources.loop.getRandom().nextLong();
     Logon logon = new Logon(token, streamId, 0, known == null ? 0 : known.getDigest());
-    Connection opened = resources.loop.connect(gateway, this);
+    Connection opened = resources.loop.connect(link.getGateways().get(0), this);
     resources.encoder.writeLogon(opened.beginFrame(), logon);
     opened.endFrame();
     connection = opened;

@@ -1,6 +1,7 @@
 package com.rivanne.client;
 
 import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.ReferenceData;
@@ -63,6 +64,10 @@ final class LoopResources {
   /** The router that last handled a result, and so is in the CPU cache. */
   @Nullable RequestRouter activeRouter;
 
+  /** Whether sessions use the gateways that are added to the cluster. */
+  boolean followsGatewayLists = true;
+
+  private GatewayList gatewayList = GatewayList.EMPTY;
   private final Map<Endpoint.ClientPort, GatewayActivity> activitiesByGateway = new HashMap<>();
   private final LongConsumer heartbeatFlusher;
   private int eventsUntilClockRead = 1;
@@ -83,6 +88,14 @@ final class LoopResources {
             MAX_RECONNECT_DELAY_MS,
             GatewayLink::connect);
     iterationEndTask = new DeferredTask(loop, () -> hasIterationTime = false);
+  }
+
+  /** Returns an equal list, of which successive sessions share one copy. */
+  GatewayList shareGatewayList(GatewayList list) {
+    if (!list.equals(gatewayList)) {
+      gatewayList = list;
+    }
+    return gatewayList;
   }
 
   GatewayActivity getActivity(Endpoint.ClientPort gateway) {

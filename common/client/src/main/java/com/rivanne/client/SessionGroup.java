@@ -29,6 +29,13 @@ public final class SessionGroup {
             loop, nowNs -> sessions.forEach(session -> session.flushDueHeartbeat(nowNs)));
   }
 
+  /** Returns a group whose sessions never use other gateways than those they are opened with. */
+  public static SessionGroup createWithFixedGateways(EventLoop loop) {
+    SessionGroup group = new SessionGroup(loop);
+    group.resources.followsGatewayLists = false;
+    return group;
+  }
+
   /** Starts to connect a new session. Successive sessions prefer successive gateways. */
   public ClientSession openSession(
       List<Endpoint.ClientPort> gateways,

@@ -1,5 +1,6 @@
 package com.rivanne.cluster;
 
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.replicationapi.TopologyView;
 
 /**
@@ -10,4 +11,11 @@ import com.rivanne.replicationapi.TopologyView;
 public interface ClusterView extends TopologyView {
   @Override
   ClusterConfig getConfig();
+
+  /**
+   * Returns what gateways announce to their clients. Call it only after a change of the revision.
+   */
+  default GatewayList createGatewayList() {
+    return GatewayList.EMPTY;
+  }
 }

@@ -5,6 +5,7 @@ import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.console.InputException;
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.netty.NodeResolver;
 import java.io.IOException;
@@ -41,6 +42,16 @@ public final class ClusterFileResolver implements NodeResolver, ClusterView {
   @Override
   public ClusterConfig getConfig() {
     return deployment.config();
+  }
+
+  @Override
+  public GatewayList createGatewayList() {
+    Deployment current = deployment;
+    return new GatewayList(
+        current.config().revision(),
+        current.getGatewayAddresses().stream()
+            .map(address -> new GatewayList.Address(address.host(), address.port()))
+            .toList());
   }
 
   /** A removed node has a name that no certificate can have. */

@@ -51,7 +51,12 @@ public final class FixServer {
                   loop,
                   _ ->
                       new Venue(
-                          loop, new SessionGroup(loop), gateway, tradingDay, limits, currency));
+                          loop,
+                          SessionGroup.createWithFixedGateways(loop),
+                          gateway,
+                          tradingDay,
+                          limits,
+                          currency));
           channel.pipeline().addLast(new FixFrameDecoder(), new FixChannel(venue, channel));
         };
     new StreamPort("fix", loopCount, certificate, initializer)

@@ -173,12 +173,14 @@ public final class Gateway {
     ShardRouter router = new ShardRouter(loopIndex, context, view, registry);
     routers[loopIndex] = router;
     SessionProtocol protocol = new SessionProtocol(context, registry, router);
+    protocol.announceGateways(view);
     balancer.addMover(new SessionMover(context.loop(), registry, protocol, router));
     Runnable tick =
         () -> {
           router.onTick();
           connectedShardCounts.set(loopIndex, router.countConnectedShards());
           registry.applyConnectivity(connectivity);
+          protocol.announceGateways(view);
         };
     context.loop().scheduleRepeating(LoopContext.TICK_NS, tick);
     context.loop().scheduleRepeating(SessionRegistry.SWEEP_INTERVAL_NS, registry::sweepSessions);

@@ -233,6 +233,7 @@ class ClientProtocolFuzzTest {
             case QUERY_RESULT -> decoder.readQueryResult();
             case UNLISTED_REQUEST -> decoder.readUnlistedRequest();
             case CLUSTER_IDENTITY -> decoder.readClusterId();
+            case GATEWAY_LIST -> decoder.readGatewayList();
             case PRESENCE -> decoder.readPresence();
             case HEARTBEAT -> {}
           }

@@ -56,6 +56,25 @@ class NodeFailureTest extends ClusterFixture {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void shouldTradeAndSettleWithoutAZone(ProcessFault fault) throws Exception {
+    List<NodeConfig> zone = cluster.getDeployment().listZoneNodes("zone-" + (1 + fault.ordinal()));
+    assertThat(zone)
+        .map(NodeConfig::role)
+        .containsExactly(Role.MATCHING, Role.LEDGER, Role.LEDGER, Role.GATEWAY);
+
+    try (var _ = stopNodes(fault, zone)) {
+      assertThat(client.submitRequest(ProbeOrders.createOrder(0)).join().isAccepted()).isTrue();
+      waitForTradingAndSettlement(zone);
+      assertThat(commands.runInProcess("status").assertSuccess().stdout())
+          .contains("Survives the loss of any one zone: no", "shards 0-63 would have no majority");
+    }
+    cluster.startUntilReady();
+    assertThat(commands.runInProcess("status").assertSuccess().stdout())
+        .contains("Survives the loss of any one zone: yes");
+  }
+
   @Test
   void shouldLoseNothingWhenEveryProcessIsKilled() throws Exception {
     ClusterStatus before = collectStatus(List.of());

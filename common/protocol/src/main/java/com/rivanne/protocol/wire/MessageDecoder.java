@@ -8,6 +8,7 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderIds;
@@ -22,6 +23,7 @@ import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.CheckpointDecoder;
 import com.rivanne.protocol.sbe.ClusterIdentityDecoder;
 import com.rivanne.protocol.sbe.EpochSettledDecoder;
+import com.rivanne.protocol.sbe.GatewayListDecoder;
 import com.rivanne.protocol.sbe.LogonAcceptedDecoder;
 import com.rivanne.protocol.sbe.LogonDecoder;
 import com.rivanne.protocol.sbe.MarketDataDecoder;
@@ -124,6 +126,10 @@ public final class MessageDecoder {
     var decoder = new PresenceDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     return readRecord(
         () -> new Presence(Presence.State.values()[decoder.state()], decoder.absentMs()));
+  }
+
+  public GatewayList readGatewayList() {
+    return readRecord(this::decodeGatewayList);
   }
 
   public long readClusterId() {
@@ -383,6 +389,17 @@ public final class MessageDecoder {
     FirmSet firms = FirmSet.ofRanges(firmBounds.build().toArray());
     return new LogonAccepted(
         decoder.tradingDay(), firms, referenceData, version == 0 ? 0 : decoder.historyId());
+  }
+
+  private GatewayList decodeGatewayList() {
+    var decoder = new GatewayListDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    List<GatewayList.Address> addresses = new ArrayList<>();
+    for (var element : decoder.gateways()) {
+      checkElementLength(element.actingBlockLength(), MinimumLengths.GATEWAY_BYTES);
+      int port = element.port();
+      addresses.add(new GatewayList.Address(element.host(), port));
+    }
+    return new GatewayList(decoder.revision(), addresses);
   }
 
   private SessionError decodeSessionError() {

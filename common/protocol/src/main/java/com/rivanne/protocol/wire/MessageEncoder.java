@@ -5,6 +5,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -14,6 +15,7 @@ import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.CheckpointEncoder;
 import com.rivanne.protocol.sbe.ClusterIdentityEncoder;
 import com.rivanne.protocol.sbe.EpochSettledEncoder;
+import com.rivanne.protocol.sbe.GatewayListEncoder;
 import com.rivanne.protocol.sbe.HeartbeatEncoder;
 import com.rivanne.protocol.sbe.LogonAcceptedEncoder;
 import com.rivanne.protocol.sbe.LogonEncoder;
@@ -124,6 +126,20 @@ public final class MessageEncoder {
           .shard(instrument.shard())
           .symbol(instrument.symbol());
     }
+    appendMessage(writer, encoder.limit());
+  }
+
+  public void writeGatewayList(ByteWriter writer, GatewayList list) {
+    ensureCapacity(
+        list.addresses().stream()
+            .mapToInt(
+                address ->
+                    MAX_GROUP_ELEMENT_BYTES + MAX_UTF8_BYTES_PER_CHAR * address.host().length())
+            .sum());
+    var encoder =
+        new GatewayListEncoder().wrapAndApplyHeader(buffer, 0, header).revision(list.revision());
+    var group = encoder.gatewaysCount(list.addresses().size());
+    list.addresses().forEach(address -> group.next().port(address.port()).host(address.host()));
     appendMessage(writer, encoder.limit());
   }
 

@@ -3,6 +3,7 @@ package com.rivanne.protocol.wire;
 import com.rivanne.protocol.sbe.CheckpointDecoder;
 import com.rivanne.protocol.sbe.ClusterIdentityDecoder;
 import com.rivanne.protocol.sbe.EpochSettledDecoder;
+import com.rivanne.protocol.sbe.GatewayListDecoder;
 import com.rivanne.protocol.sbe.LogonAcceptedDecoder;
 import com.rivanne.protocol.sbe.MarketDataDecoder;
 import com.rivanne.protocol.sbe.NetDecoder;
@@ -28,6 +29,7 @@ final class MinimumLengths {
   static final int FIRM_RANGE_BYTES = 8;
   static final int INSTRUMENT_BYTES = 10;
   static final int INSTRUMENT_ID_BYTES = 2;
+  static final int GATEWAY_BYTES = 2;
   static final int SHARD_CURSOR_BYTES = 8;
   static final int MATCH_BYTES = 22;
   static final int ORDER_DETAILS_BYTES = 41;
@@ -59,6 +61,7 @@ final class MinimumLengths {
       case CLUSTER_IDENTITY -> ClusterIdentityDecoder.BLOCK_LENGTH;
       case UNLISTED_REQUEST -> UnlistedRequestDecoder.BLOCK_LENGTH;
       case PRESENCE -> PresenceDecoder.BLOCK_LENGTH;
+      case GATEWAY_LIST -> GatewayListDecoder.BLOCK_LENGTH;
       case HEARTBEAT, PACKED_REPORTS, PACKED_NETS, PACKED_REQUESTS -> 0;
     };
   }

@@ -13,6 +13,7 @@ import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.NetChange;
@@ -41,6 +42,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class MessageCodecTest {
+  private static final GatewayList GATEWAYS =
+      new GatewayList(
+          3,
+          List.of(
+              new GatewayList.Address("[::1]", 65_535), new GatewayList.Address("a.invalid", 1)));
   private static final Presence PRESENCE = new Presence(Presence.State.ABSENT, 60_000);
   private static final SwapCheckpoint SWAP = new SwapCheckpoint("name", 3, new byte[] {1, 2});
   private static final Checkpoint CHECKPOINT = new Checkpoint("name", 4, true, new byte[] {1, 2});
@@ -246,6 +252,7 @@ class MessageCodecTest {
     var logon = new Logon("token", -5, 6, 7);
     var error = new SessionError(SessionError.Code.TIMEOUT, "no heartbeat");
     var subscribe = new Subscribe(FirmSet.of(4, 8), 5, new long[] {-1, 77}, 12, true, true);
+    var market = new SubscribeMarketData(3, 77, BitSet.valueOf(new long[] {0b1010, 1}));
     var match = new QueryResult.Match(1, 1025, OrderStatus.FILLED, Reason.NONE, 30, 2);
     var details =
         new OrderDetails(
@@ -260,6 +267,8 @@ class MessageCodecTest {
           new Sample(
               LOGON_ACCEPTED, writer -> encoder.writeLogonAccepted(writer, LOGON_ACCEPTED, 0));
       case CLUSTER_IDENTITY -> new Sample(8L, writer -> encoder.writeClusterIdentity(writer, 8));
+      case GATEWAY_LIST ->
+          new Sample(GATEWAYS, writer -> encoder.writeGatewayList(writer, GATEWAYS));
       case PRESENCE -> new Sample(PRESENCE, writer -> encoder.writePresence(writer, PRESENCE));
       case HEARTBEAT -> new Sample(type, encoder::writeHeartbeat);
       case SESSION_ERROR -> new Sample(error, writer -> encoder.writeSessionError(writer, error));
@@ -295,10 +304,8 @@ class MessageCodecTest {
                   8L, 9, NetChange.CASH, BigInteger.valueOf(-2).shiftLeft(64).add(BigInteger.ONE)),
               writer -> encoder.writeNet(writer, 8, 9, NetChange.CASH, -2, 1));
       case EPOCH_SETTLED -> new Sample(8L, writer -> encoder.writeEpochSettled(writer, 8));
-      case SUBSCRIBE_MARKET_DATA -> {
-        var message = new SubscribeMarketData(3, 77, BitSet.valueOf(new long[] {0b1010, 1}));
-        yield new Sample(message, writer -> encoder.writeSubscribeMarketData(writer, message));
-      }
+      case SUBSCRIBE_MARKET_DATA ->
+          new Sample(market, writer -> encoder.writeSubscribeMarketData(writer, market));
       case MARKET_DATA ->
           new Sample(
               List.of(3, 77L, MarketEvent.Kind.TRADE, 40_000, 5L, Side.SELL, 6L, 7L, 8L),
@@ -366,6 +373,7 @@ class MessageCodecTest {
       case LOGON_ACCEPTED -> decoder.readLogonAccepted(_ -> null);
       case UNLISTED_REQUEST -> decoder.readUnlistedRequest();
       case CLUSTER_IDENTITY -> decoder.readClusterId();
+      case GATEWAY_LIST -> decoder.readGatewayList();
       case PRESENCE -> decoder.readPresence();
       case HEARTBEAT -> type;
       case SESSION_ERROR -> decoder.readSessionError();

@@ -1,5 +1,6 @@
 package com.rivanne.gateway.dispatch;
 
+import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
@@ -12,6 +13,7 @@ import com.rivanne.gateway.session.SessionRegistry;
 import com.rivanne.gateway.session.SessionTransfer;
 import com.rivanne.gateway.session.Subscription;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -58,6 +60,8 @@ public final class SessionProtocol {
   private final ReferenceChecker references;
   private final MessageDecoder decoder = new MessageDecoder();
   private final RequestRecord requestRecord = new RequestRecord();
+  private GatewayList gatewayList = GatewayList.EMPTY;
+  private int topologyRevision = -1;
 
   public SessionProtocol(LoopContext context, SessionRegistry registry, ShardRouter router) {
     this.context = context;
@@ -91,6 +95,19 @@ public final class SessionProtocol {
         permittedFirms.limitTo(context.listing().getFirmCount()),
         context.referenceData(),
         context.authenticator().getAccess().historyId());
+  }
+
+  /** Tells all sessions if a new revision of {@code view} has other gateways. */
+  public void announceGateways(ClusterView view) {
+    int revision = view.getConfig().revision();
+    if (revision != topologyRevision) {
+      topologyRevision = revision;
+      GatewayList previous = gatewayList;
+      gatewayList = view.createGatewayList();
+      if (!gatewayList.addresses().equals(previous.addresses())) {
+        registry.getSessions().forEach(session -> session.sendGatewayList(gatewayList));
+      }
+    }
   }
 
   private void announceTradingDay() {
@@ -271,6 +288,7 @@ public final class SessionProtocol {
             session.sendClusterId(HistoryIds.deriveInitialId(context.cluster().clusterId()));
           }
           session.sendLogonAccepted(accepted, credential.name());
+          session.sendGatewayList(gatewayList);
         }
       } else if (pollCount < MAX_FILL_EPOCH_POLLS) {
         context
@@ -310,9 +328,13 @@ public final class SessionProtocol {
         session.closeWithError(
             SessionError.Code.UNAVAILABLE,
             "log on again to get the current trading day and listing");
-      } else if (tryAdmitSession(transfer.logon(), credential) && transfer.subscribe() != null) {
-        session.setHighestReportEpoch(transfer.highestReportEpoch());
-        handleSubscribe(transfer.subscribe());
+      } else if (tryAdmitSession(transfer.logon(), credential)) {
+        // The session may have missed an announcement between the loops.
+        session.sendGatewayList(gatewayList);
+        if (transfer.subscribe() != null) {
+          session.setHighestReportEpoch(transfer.highestReportEpoch());
+          handleSubscribe(transfer.subscribe());
+        }
       }
     }
 

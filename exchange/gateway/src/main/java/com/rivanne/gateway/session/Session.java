@@ -6,6 +6,7 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.protocol.wire.EarlierSchemas;
@@ -113,6 +114,13 @@ public final class Session {
     NodeEvent.LOGON.logEvent("credential", credentialName, "address", connection.describeAddress());
     encoder.writeLogonAccepted(beginFrame(), accepted, getLogon().referenceDigest());
     connection.endFrame();
+  }
+
+  public void sendGatewayList(GatewayList list) {
+    if (getLogon().schemaVersion() >= GatewayList.SINCE_VERSION && !list.addresses().isEmpty()) {
+      encoder.writeGatewayList(beginFrame(), list);
+      connection.endFrame();
+    }
   }
 
   public Presence.State getPresence() {

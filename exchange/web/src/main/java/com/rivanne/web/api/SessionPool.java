@@ -31,7 +31,7 @@ final class SessionPool {
   /** Can be called on any thread. */
   SessionPool(EventLoop loop, Endpoint.ClientPort gateway) {
     this.loop = loop;
-    group = new SessionGroup(loop);
+    group = SessionGroup.createWithFixedGateways(loop);
     gateways = List.of(gateway);
     loop.execute(() -> loop.scheduleRepeating(SWEEP_INTERVAL_NS, this::closeIdleSessions));
   }
