@@ -603,11 +603,12 @@ components:
           type: array
           items:
             type: object
-            required: [name, role, state]
+            required: [name, role, state, slow]
             properties:
               name: { type: string }
               role: { type: string, enum: [matching, ledger, gateway] }
               state: { type: string, enum: [up, recovering, down] }
+              slow: { type: boolean, description: Whether it leads only if no other node can }
         shards:
           type: array
           items:
