@@ -8,6 +8,7 @@ tests:
     input_series:
       - { series: 'up{job="rivanne", instance="ledger-1"}', values: 1x20 0x50 }
       - { series: 'rivanne_node_ready{instance="matching-1"}', values: 1x20 0x50 }
+      - { series: 'rivanne_node_slow{instance="matching-1"}', values: 0x20 1x50 }
       - { series: 'rivanne_replica_leader{instance="matching-1", group="0"}', values: 1x20 0x50 }
       - { series: 'rivanne_replica_leader{instance="matching-2", group="0"}', values: 0x70 }
       - { series: 'rivanne_replica_leader{instance="matching-2", group="1"}', values: 1x70 }
@@ -33,6 +34,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="NodeDown"}', value: 1 }
           - { labels: '{alertname="NodeNotReady"}', value: 1 }
+          - { labels: '{alertname="NodeSlow"}', value: 1 }
           - { labels: '{alertname="NoLeader"}', value: 2 }
           - { labels: '{alertname="FrequentElections"}', value: 1 }
           - { labels: '{alertname="SettlementLag"}', value: 1 }

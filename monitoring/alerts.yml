@@ -17,6 +17,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has not been ready for 2 minutes" }
 
+      - alert: NodeSlow
+        expr: rivanne_node_slow == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has been slow for 2 minutes" }
+
       - alert: NoLeader
         # The first operand keeps a group whose replicas are all down.
         expr: >

@@ -4,3 +4,4 @@
 - [Changing credentials and certificates without a restart](credential-distribution.md)
 - [Creating and starting a cluster](local-cluster.md)
 - [Deployment, shared load runs and 192 local nodes](many-processes.md)
+- [The zone rule, and gateways that join and leave](zones-and-gateways.md)
