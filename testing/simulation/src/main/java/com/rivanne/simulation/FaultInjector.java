@@ -169,11 +169,7 @@ final class FaultInjector {
       case ROLE_PARTITION ->
           blockLinks(
               listLinks(List.of(node), cluster.getNodes(choices.pickOne(List.of(Role.values())))));
-      case ENTRIES_PARTITION ->
-          blockLinks(
-              listOneWayLinks(node, node.getRole()).stream()
-                  .map(link -> new Link(link.sourceId(), link.targetId(), true))
-                  .toList());
+      case ENTRIES_PARTITION -> blockEntries(node);
       case ONE_WAY_GATEWAY_PARTITION ->
           blockLinks(
               listOneWayLinks(node, node.getRole() == Role.GATEWAY ? Role.MATCHING : Role.GATEWAY));
@@ -195,6 +191,13 @@ final class FaultInjector {
       case ZONE_PAUSE -> pauseNodes(nodes);
       default -> blockLinks(listLinks(nodes, others));
     };
+  }
+
+  private Runnable blockEntries(SimulatedNode node) {
+    return blockLinks(
+        listOneWayLinks(node, node.getRole()).stream()
+            .map(link -> new Link(link.sourceId(), link.targetId(), true))
+            .toList());
   }
 
   private Runnable delaySyncs(SimulatedHost host) {
