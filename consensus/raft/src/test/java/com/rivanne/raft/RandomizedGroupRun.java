@@ -183,12 +183,13 @@ final class RandomizedGroupRun {
       }
     }
     if (drawPercent(nodeFaultPercent)) {
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(6)) {
         case 0 -> node.crashProcess();
         case 1 -> node.restartProcess();
-        case 2, 3, 4 -> node.resumeProcess();
         default -> damageDisk(node);
       }
+    } else if (drawPercent(nodeFaultPercent) && random.nextBoolean()) {
+      node.resumeProcess();
     }
   }
 

@@ -187,7 +187,7 @@ final class AuctionOperator {
                           new Restriction(
                               reason,
                               (key, _) -> key.instrumentId() == instrumentId,
-                              _ -> true,
+                              _ -> 0,
                               0,
                               new Period(sinceNs, run.getTimeNs()),
                               certain));

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -52,14 +53,14 @@ final class SimulatedOperator {
       BiPredicate<Request.Key, Long> scope,
       ShardCommand setter,
       ShardCommand lifter,
-      LongPredicate permitsPrice,
+      LongToIntFunction bandComparison,
       long maxValue) {
     Control(
         Reason reason,
         BiPredicate<Request.Key, Long> scope,
         ShardCommand setter,
         ShardCommand lifter) {
-      this(reason, scope, setter, lifter, _ -> true, 0);
+      this(reason, scope, setter, lifter, _ -> 0, 0);
     }
 
     List<Integer> listInstrumentIds() {
@@ -168,7 +169,10 @@ final class SimulatedOperator {
         (key, _) -> key.instrumentId() == instrumentId,
         new SetBand(List.of(instrumentId), new PriceBand(reference, basisPoints, false)),
         new SetBand(List.of(instrumentId), null),
-        price -> Math.abs(price - reference) <= SimulatedCluster.TICK_SIZE,
+        price ->
+            Math.abs(price - reference) <= SimulatedCluster.TICK_SIZE
+                ? 0
+                : Long.signum(price - reference),
         0);
   }
 
@@ -182,7 +186,7 @@ final class SimulatedOperator {
         (key, quantity) -> key.firm() == firm && 3 * midPrice * quantity > 2 * maxValue,
         new SetFirmControl(FirmSet.of(firm), FirmControl.MAX_ORDER_VALUE, maxValue),
         new SetFirmControl(FirmSet.of(firm), FirmControl.MAX_ORDER_VALUE, 0),
-        _ -> true,
+        _ -> 0,
         maxValue);
   }
 
@@ -228,7 +232,7 @@ final class SimulatedOperator {
                   new Restriction(
                       control.reason(),
                       control.scope(),
-                      control.permitsPrice(),
+                      control.bandComparison(),
                       control.maxValue(),
                       possible,
                       certain));

@@ -7,6 +7,7 @@ import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
+import com.rivanne.protocol.Side;
 import com.rivanne.simulation.history.BulkCancel;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Report;
@@ -79,10 +80,11 @@ public final class ControlChecker {
                       band.reason() == Reason.PRICE_BAND
                           && band.scope().test(report.getKey(), report.quantity())
                           && (report.price() == Prices.NONE
-                              || !band.permitsPrice().test(report.price()))
+                              || band.bandComparison().applyAsInt(report.price())
+                                  == (report.side() == Side.BUY ? 1 : -1))
                           && band.possible().startTimeNs() <= times.getLatestTimeNs(report)
                           && band.possible().endTimeNs() >= times.getEarliestTimeNs(report)),
-          "a band cancels only a market order or one outside it, and only while it is in force",
+          "a band cancels only a market order or one priced through it, and only while it is in force",
           report);
     } else if (cause == CancelCause.MASS_CANCEL || cause == CancelCause.FIRM_BLOCKED) {
       checkRule(
@@ -133,7 +135,7 @@ public final class ControlChecker {
       checkRule(
           fill.kind() != ReportKind.FILL
               || !band.scope().test(fill.getKey(), fill.quantity())
-              || band.permitsPrice().test(fill.price())
+              || band.bandComparison().applyAsInt(fill.price()) == 0
               || times.getEarliestTimeNs(fill) <= band.certain().startTimeNs()
               || times.getLatestTimeNs(fill) >= band.certain().endTimeNs(),
           "nothing trades outside a band in force",
