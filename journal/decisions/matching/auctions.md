@@ -41,6 +41,20 @@ on 32 CPUs, and two copies of one build differed by up to 4.5%. For ranges, a te
 **Wrong guess.** That checking only the orders that cross would be cheapest. That version had an unpredictable branch and read three further objects,
 and the arithmetic that it saved costs less. The two causes were not measured apart.
 
+## Cost of an uncross
+
+`opening-auction` with 3,000,000 orders and 2,400 instruments gave 1.86M fills. These three runs had all nodes and the load on 12 CPUs of a busy machine,
+two loops for each matching node, and a following burst of only 300,000/s. The second and third were profiled. All missed the target of 1 s.
+
+| Build | All shards answered | All settled | Samples of 1 ms in the uncross, on three replicas |
+|---|---|---|---|
+| `42491952` | 2.0 s | 2.9 s | |
+| `42491952` | 1.9 s | 2.9 s | 4,055, of which 52% record the fill |
+| With `SweepPreloader` on both sides every 128 fills, not kept | 2.3 s | 3.4 s | 4,775, of which 52% record the fill |
+
+That is about 0.7 µs for a fill on one replica, or 0.7 s for each loop; the rest of the wait was not attributed. 18% of the samples were in code that C2 had not
+compiled. The first read of an order record took 14%. Preloading only moved those misses, so the share of the book did not fall.
+
 ## Checks
 
 `AuctionPriceTest` compares 3,000 random books with a naive rule, and `ShardStatePropertiesTest` compares random phases and ranges with a naive venue across
