@@ -22,6 +22,7 @@ final class BlockUnpacker implements EventDecoder.Body {
   private final ClockField clockHead = new ClockField();
   private final ClockField clockEpoch = new ClockField();
   private final ClockField clockTime = new ClockField();
+  private final ClientOrderId soughtId = new ClientOrderId();
   private final IntArrayList foundHeads = new IntArrayList();
   // The current head, and its events that have not been read.
   private long kind;
@@ -48,7 +49,8 @@ final class BlockUnpacker implements EventDecoder.Body {
 
   /** Tests the IDs of {@code firm} that the block's requests have, or that rejected ones name. */
   static boolean listsId(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
-    return FINDERS.get().findHeads(block, firm, condition);
+    BlockUnpacker finder = FINDERS.get();
+    return finder.heads.keys.containsId(block, firm, condition, finder.soughtId);
   }
 
   /** See {@link EventDecoder#visitRequests}. */
@@ -67,14 +69,9 @@ final class BlockUnpacker implements EventDecoder.Body {
   private boolean findHeads(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
     heads.readKeys(block);
     foundHeads.clear();
-    ClientOrderId id = event.passiveClientOrderId;
-    for (int head = 0; head < heads.keys.getCount(); head++) {
-      if (heads.keys.getFirm(head) == firm) {
-        heads.keys.loadId(head, id);
-        if (condition.test(id)) {
-          foundHeads.addInt(head);
-        }
-      }
+    int head = heads.keys.findKey(0, firm, condition, soughtId);
+    for (; head >= 0; head = heads.keys.findKey(head + 1, firm, condition, soughtId)) {
+      foundHeads.addInt(head);
     }
     return !foundHeads.isEmpty();
   }

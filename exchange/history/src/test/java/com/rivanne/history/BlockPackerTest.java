@@ -9,7 +9,11 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -61,6 +65,41 @@ class BlockPackerTest {
       assertThat(foundUses).contains(expectedUses.get(index));
       assertThat(expectedUses).containsSubsequence(foundUses);
     }
+  }
+
+  @Property(seed = "4", tries = 300)
+  void shouldScanExactlyTheIdsOfEachFirm(@ForAll long seed) {
+    Map<Integer, List<String>> idsByFirm = new HashMap<>();
+    byte[] block =
+        packEvents(
+            seed,
+            event -> {
+              EventType type = event.getType();
+              OrderRequest request = event.request;
+              if (type.startsRequest() || type == EventType.CONTINUATION) {
+                List<String> ids = idsByFirm.computeIfAbsent(request.getFirm(), _ -> new ArrayList<>());
+                ids.add(request.getClientOrderId().toString());
+                if (type == EventType.REJECTED && request.hasOriginalId()) {
+                  ids.add(request.getOriginalClientOrderId().toString());
+                }
+              }
+            });
+
+    idsByFirm.forEach(
+        (firm, expectedIds) -> {
+          Set<String> scannedIds = new HashSet<>(Set.of(""));
+          EventDecoder.mightUseId(
+              block,
+              firm,
+              id -> {
+                scannedIds.add(id.toString());
+                return false;
+              });
+          String lastId = expectedIds.getLast();
+          expectedIds.add("");
+          assertThat(scannedIds).isEqualTo(new HashSet<>(expectedIds));
+          assertThat(EventDecoder.mightUseId(block, firm, id -> id.toString().equals(lastId))).isTrue();
+        });
   }
 
   @Property(seed = "3")

@@ -1,9 +1,9 @@
 package com.rivanne.history.column;
 
 import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.LittleEndian;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /**
  * The firms and client order IDs that {@link KeyPacker} packed, in one or more consecutive parts.
@@ -35,8 +35,8 @@ public final class KeyList {
   private final WordReader firsts = new WordReader();
   private final WordReader highBits = new WordReader();
   private final WordReader repeats = new WordReader();
-  private final Suffixes firstSuffixes = new Suffixes();
-  private final Suffixes repeatSuffixes = new Suffixes();
+  private final SuffixReader firstSuffixes = new SuffixReader();
+  private final SuffixReader repeatSuffixes = new SuffixReader();
   private int[] firms = {};
   private long[] ids = {};
   // For each first, the number of repeats between it and the previous one.
@@ -64,6 +64,105 @@ public final class KeyList {
 
   /** Consumes one part of {@code source}, and appends its keys. */
   public void readPart(ByteReader source) {
+    readColumns(source);
+    decodeKeys();
+  }
+
+  /**
+   * Consumes the first part of {@code source}, and tests the IDs of {@code firm} in {@code id}. It
+   * stores no keys, and so is several times as fast as {@link #readPart}.
+   */
+  public boolean containsId(
+      ByteReader source, int firm, Predicate<ClientOrderId> condition, ClientOrderId id) {
+    readColumns(source);
+    int repeatCount = 0;
+    int precedingFirstCount = 0;
+    for (int ordinal = findFirst(firm, 0); ordinal < firsts.getCount(); ) {
+      long first = firsts.getWord(ordinal);
+      long number = 0;
+      if ((first & TEXT_FLAG) == 0) {
+        number = baseNumber + WordPacker.decodeSigned(readValue(first));
+        id.setNumber(number);
+      } else {
+        firstSuffixes.overwriteText(first >>> VALUE_SHIFT);
+        repeatSuffixes.copyText(firstSuffixes);
+        firstSuffixes.loadText(id);
+      }
+      if (condition.test(id)) {
+        return true;
+      }
+      // A repeat refers to its firm's latest key, so those before the next first form one chain.
+      int latestIndex = -1;
+      int nextOrdinal = findFirst(firm, ordinal + 1);
+      for (; repeatCount < repeats.getCount(); repeatCount++) {
+        long repeat = repeats.getWord(repeatCount);
+        if (precedingFirstCount + (char) repeat > nextOrdinal) {
+          break;
+        }
+        precedingFirstCount += (char) repeat;
+        if (latestIndex < 0 && precedingFirstCount > ordinal) {
+          latestIndex = ordinal + repeatCount;
+        }
+        int index = precedingFirstCount + repeatCount;
+        long value = repeat >>> VALUE_SHIFT;
+        if (index - (char) (repeat >>> INDEX_BITS) != latestIndex) {
+          repeatSuffixes.skipText((repeat & TEXT_FLAG) == 0 ? 0 : value);
+          continue;
+        }
+        latestIndex = index;
+        if ((repeat & TEXT_FLAG) == 0) {
+          number += WordPacker.decodeSigned(value);
+          id.setNumber(number);
+        } else {
+          repeatSuffixes.overwriteText(value);
+          repeatSuffixes.loadText(id);
+        }
+        if (condition.test(id)) {
+          return true;
+        }
+      }
+      ordinal = nextOrdinal;
+    }
+    return false;
+  }
+
+  /**
+   * Returns the first index from {@code start} on with an ID of {@code firm} that satisfies {@code
+   * condition}, or -1. Overwrites {@code id}.
+   */
+  public int findKey(int start, int firm, Predicate<ClientOrderId> condition, ClientOrderId id) {
+    for (int index = start; index < count; index++) {
+      if (firms[index] == firm) {
+        loadId(index, id);
+        if (condition.test(id)) {
+          return index;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the ordinal of the firm's next first, or their count. Consumes the other firms'. */
+  private int findFirst(int firm, int start) {
+    int ordinal = start;
+    long wideFlagSum = 0;
+    for (; ordinal < firsts.getCount() && (int) firsts.getWord(ordinal) != firm; ordinal++) {
+      long first = firsts.getWord(ordinal);
+      wideFlagSum += first & WIDE_FLAG;
+      if ((first & TEXT_FLAG) != 0) {
+        firstSuffixes.overwriteText(first >>> VALUE_SHIFT);
+      }
+    }
+    highBits.skipWords((int) (wideFlagSum / WIDE_FLAG));
+    return ordinal;
+  }
+
+  private long readValue(long first) {
+    long value = first >>> VALUE_SHIFT;
+    return (first & WIDE_FLAG) == 0 ? value : value | (highBits.readWord() << WIDE_LOW_BITS);
+  }
+
+  private void readColumns(ByteReader source) {
     baseNumber = source.readVarLong();
     previousText = IdWords.EMPTY;
     firsts.readColumn(source);
@@ -71,6 +170,9 @@ public final class KeyList {
     firstSuffixes.readColumn(source);
     repeats.readColumn(source);
     repeatSuffixes.readColumn(source);
+  }
+
+  private void decodeKeys() {
     int index = count;
     count += firsts.getCount() + repeats.getCount();
     if (ids.length < count) {
@@ -87,7 +189,7 @@ public final class KeyList {
       ids[index] =
           (repeat & TEXT_FLAG) == 0
               ? ids[earlierIndex] + WordPacker.decodeSigned(value)
-              : repeatSuffixes.readText(ids[earlierIndex], value);
+              : repeatSuffixes.storeText(ids[earlierIndex], value, words);
     }
   }
 
@@ -107,47 +209,14 @@ public final class KeyList {
     for (int ordinal = 0; ordinal < firstCount; ordinal++, index++) {
       index += skips[ordinal];
       long first = firsts.getWord(ordinal);
-      long value = first >>> VALUE_SHIFT;
-      if ((first & WIDE_FLAG) != 0) {
-        value |= highBits.readWord() << WIDE_LOW_BITS;
-      }
+      long value = readValue(first);
       firms[index] = (int) first;
       if ((first & TEXT_FLAG) == 0) {
         ids[index] = baseNumber + WordPacker.decodeSigned(value);
       } else {
-        previousText = firstSuffixes.readText(previousText, value);
+        previousText = firstSuffixes.storeText(previousText, value, words);
         ids[index] = previousText;
       }
-    }
-  }
-
-  /** A column of characters, eight in each word. */
-  private final class Suffixes {
-    private final WordReader column = new WordReader();
-    private byte[] characters = new byte[ClientOrderId.MAX_LENGTH];
-    private int offset;
-
-    void readColumn(ByteReader source) {
-      column.readColumn(source);
-      int capacity = column.getCount() * Long.BYTES + ClientOrderId.MAX_LENGTH;
-      if (characters.length < capacity) {
-        characters = new byte[capacity + capacity / 2];
-      }
-      for (int index = 0; index < column.getCount(); index++) {
-        LittleEndian.putLong(characters, index * Long.BYTES, column.getWord(index));
-      }
-      offset = 0;
-    }
-
-    long readText(long prefixId, long lengths) {
-      int suffixLength = (int) lengths & ((1 << LENGTH_BITS) - 1);
-      offset += suffixLength;
-      return words.storeText(
-          prefixId,
-          (int) (lengths >>> LENGTH_BITS),
-          characters,
-          offset - suffixLength,
-          suffixLength);
     }
   }
 }

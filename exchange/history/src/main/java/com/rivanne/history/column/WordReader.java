@@ -47,6 +47,10 @@ public final class WordReader {
     return words[index++];
   }
 
+  public void skipWords(int wordCount) {
+    index = Math.min(index + wordCount, count);
+  }
+
   /** Returns the next word, or {@code defaultWord} at the end of the column. */
   public long readWordOr(long defaultWord) {
     return index == count ? defaultWord : words[index++];
@@ -77,6 +81,13 @@ public final class WordReader {
       byte[] bytes, long firstBit, long mask, long base, long[] target, int wordCount) {
     int width = Long.bitCount(mask);
     long bitOffset = firstBit;
+    if ((firstBit + (long) wordCount * width) / Byte.SIZE + Long.BYTES <= bytes.length) {
+      for (int word = 0; word < wordCount; word++, bitOffset += width) {
+        long bits = LittleEndian.getLong(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+        target[word] = Long.expand(bits, mask) ^ base;
+      }
+      return;
+    }
     for (int word = 0; word < wordCount; word++, bitOffset += width) {
       target[word] = expandWord(bytes, bitOffset, mask) ^ base;
     }
