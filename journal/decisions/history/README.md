@@ -6,6 +6,8 @@
 - [The CPU time of recording history](history-recording.md)
 - [History and duplicate detection](history.md)
 - [Updating ID state in batches](id-batches.md)
+- [Event blocks packed by bit masks](masked-blocks.md)
 - [Listing live orders](order-list.md)
 - [Packed event blocks](packed-blocks.md)
+- [Packing history once, or lazily](packing-once.md)
 - [Loading the blocks of a retry storm](retry-storms.md)

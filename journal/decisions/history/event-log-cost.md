@@ -90,7 +90,7 @@ So packing is about three quarters of the stage. The bounds below are arithmetic
 | Blocks omit what the log has | About 60% of the packing, or 300 ns | About 24: requests are 62 of the 101 bits | A read also fetches the log's entries |
 | No blocks; history is replayed from the log | At most 840 ns, during the burst only | 39 | A read [replays](fill-storage.md) from a book snapshot, which takes about 0.3 s instead of 150 µs |
 
-None was built. The first gains about 2% and no bytes, and the third makes old retries too slow. The second is the one to build:
+None was built then; they were [measured later](packing-once.md). The first gains about 2% and no bytes, and the third makes old retries too slow. The second is the one to build:
 
 1. The write-ahead log keeps a segment, instead of recycling it, until every shard has *merged* its entries. Its writes then go to new disk blocks, whose speed must be measured first.
 2. A shard writes *outcome blocks*: for each request its reason and fill count, the fills' links and earlier orders, the events without a request, and the log positions of the block's entries.
