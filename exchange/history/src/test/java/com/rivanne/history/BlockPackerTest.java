@@ -77,7 +77,8 @@ class BlockPackerTest {
               EventType type = event.getType();
               OrderRequest request = event.request;
               if (type.startsRequest() || type == EventType.CONTINUATION) {
-                List<String> ids = idsByFirm.computeIfAbsent(request.getFirm(), _ -> new ArrayList<>());
+                List<String> ids =
+                    idsByFirm.computeIfAbsent(request.getFirm(), _ -> new ArrayList<>());
                 ids.add(request.getClientOrderId().toString());
                 if (type == EventType.REJECTED && request.hasOriginalId()) {
                   ids.add(request.getOriginalClientOrderId().toString());
@@ -98,7 +99,8 @@ class BlockPackerTest {
           String lastId = expectedIds.getLast();
           expectedIds.add("");
           assertThat(scannedIds).isEqualTo(new HashSet<>(expectedIds));
-          assertThat(EventDecoder.mightUseId(block, firm, id -> id.toString().equals(lastId))).isTrue();
+          assertThat(EventDecoder.mightUseId(block, firm, id -> id.toString().equals(lastId)))
+              .isTrue();
         });
   }
 
