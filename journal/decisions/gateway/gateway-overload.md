@@ -113,3 +113,14 @@ applies only to instruments above their max-min fair share of the offered reques
 **Wrong guess: that the limit started at all on a fast shard.** The fixed limits of sessions and credentials stopped the queue's growth first,
 and it stayed at its longest. Their refusals now count as growth. The load generator hid the same fault: it postponed orders
 before the queue had grown for a second, so with `drop_refused_requests` it has four times the space.
+
+`OverloadTest` shows a neighbor served within 50 ms and 95% of the capacity. **On a cluster, the 50 ms are not shown.** `hot-overload.toml` at 3.5M/s
+offers one instrument 2.8M/s. Both runs were on 32 vCPUs and verified, and the figures are those of the 7 s after the onset.
+
+| Steal, s | The hot instrument served | Refusals of other instruments | Ack p50 | p99 of its neighbors | Median of the shards' p99 |
+|---|---|---|---|---|---|
+| 349 | 0.55M/s | 0 | 49 ms | 807 ms | 225 ms |
+| 141 | About 0.9M/s | 0 | 33 ms | 11.4 s | 332 ms |
+
+In the second run, two seconds had a p99 of 35 and 47 ms, but part of the flow waited for seconds and arrived after the burst. I did not find out why. A cancel of a
+dropped order needs a search of the history, which holds its stream, so the busiest sessions may have filled their windows.
