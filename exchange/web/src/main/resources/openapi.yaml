@@ -475,7 +475,7 @@ components:
               order_id: { $ref: "#/components/schemas/OrderId" }
               client_order_id: { $ref: "#/components/schemas/ClientOrderId" }
               side: { type: string, enum: [buy, sell] }
-              price: { type: string }
+              price: { type: [string, "null"], description: Null for a market order in an auction. }
               quantity: { $ref: "#/components/schemas/Count" }
               remaining_quantity: { $ref: "#/components/schemas/Count" }
               time: { $ref: "#/components/schemas/Time" }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A resting order.
  *
  * @param clientOrderId the ID of the request that created or last replaced it
+ * @param price zero for a market order, which rests only in an auction
  * @param quantity the total, fills included
  * @param time when it was accepted, which a replace does not change; null before cluster version 2
  */

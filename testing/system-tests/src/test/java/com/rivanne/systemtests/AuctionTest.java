@@ -196,6 +196,27 @@ class AuctionTest {
   }
 
   @Test
+  void shouldListARestingMarketOrderWithoutAPrice() throws Exception {
+    String symbol = takeSymbol();
+    ApiClient api = cluster.connectFirm(7);
+    runCommand("auction start --type reopening", symbol);
+    api.sendPost(
+            "/v1/orders",
+            "{'instrument':'%s','client_order_id':'m','side':'buy','type':'market','time_in_force':'day','quantity':7}"
+                .formatted(symbol))
+        .assertStatus(200);
+
+    JsonNode overHttp =
+        api.sendGet("/v1/orders/live?instrument=" + symbol).assertStatus(200).at("/orders/0");
+    JsonNode printed =
+        runCommand("order list --firm 7 --format json --instrument", symbol).parseJson().get(0);
+
+    assertThat(List.of(overHttp, printed))
+        .allMatch(
+            order -> order.get("remaining_quantity").asInt() == 7 && order.get("price").isNull());
+  }
+
+  @Test
   void shouldFillAFixOrderAtTheOpening() throws Exception {
     String symbol = takeSymbol();
     var credential = cluster.issueCredential("fix", "--firms 6");

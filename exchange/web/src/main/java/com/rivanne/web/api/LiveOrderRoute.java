@@ -23,7 +23,7 @@ final class LiveOrderRoute {
       String orderId,
       String clientOrderId,
       String side,
-      String price,
+      @Nullable String price,
       long quantity,
       long remainingQuantity,
       @Nullable String time) {}
@@ -65,7 +65,7 @@ final class LiveOrderRoute {
         Long.toString(order.orderId()),
         order.clientOrderId(),
         order.side().getLabel(),
-        order.price().toPlainString(),
+        order.price().signum() == 0 ? null : order.price().toPlainString(),
         order.quantity(),
         order.remainingQuantity(),
         Timestamps.formatTime(order.time()));

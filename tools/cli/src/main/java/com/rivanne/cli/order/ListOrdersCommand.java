@@ -87,7 +87,7 @@ final class ListOrdersCommand extends ClusterCommand {
             ResultRow.toOrderIdCell(order.orderId()),
             order.clientOrderId(),
             order.side().getLabel(),
-            order.price(),
+            order.price().signum() == 0 ? null : order.price(),
             order.remainingQuantity(),
             order.quantity(),
             Timestamps.formatTime(order.time()));
