@@ -2,6 +2,7 @@ package com.rivanne.storage;
 
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.BlockSegment.IndexEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -103,10 +104,17 @@ public final class BlockLog implements AutoCloseable {
    * @param startsFile whether the first is appended as {@link #appendBlockToNewFile} does
    */
   public void appendBlocks(long firstKey, List<byte[]> payloads, boolean startsFile) {
-    int[] lengths = payloads.stream().mapToInt(payload -> payload.length).toArray();
+    appendBuffers(firstKey, payloads.stream().map(ByteBuffer::wrap).toList(), startsFile);
+  }
+
+  /** As {@link #appendBlocks}, for the remaining bytes of each buffer, which it does not retain. */
+  public void appendBuffers(long firstKey, List<ByteBuffer> payloads, boolean startsFile) {
+    int[] lengths = payloads.stream().mapToInt(ByteBuffer::remaining).toArray();
     int start = 0;
     if (startsFile) {
-      appendBlockToNewFile(firstKey, payloads.get(start++));
+      byte[] payload = new byte[lengths[start]];
+      payloads.get(start++).get(payload);
+      appendBlockToNewFile(firstKey, payload);
     }
     while (start < lengths.length) {
       long fileRoom = maxFileBytes - getAppendPosition();
@@ -117,7 +125,10 @@ public final class BlockLog implements AutoCloseable {
       }
       ByteWriter bytes = JOINED_PAYLOADS.get();
       bytes.clear();
-      payloads.subList(start, end).forEach(bytes::writeBytes);
+      for (int index = start; index < end; index++) {
+        int offset = bytes.reserveBytes(lengths[index]);
+        payloads.get(index).get(bytes.getArray(), offset, lengths[index]);
+      }
       appendToFile(firstKey + start, bytes.getArray(), 0, Arrays.copyOfRange(lengths, start, end));
       start = end;
     }

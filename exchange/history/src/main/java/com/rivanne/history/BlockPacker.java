@@ -78,6 +78,11 @@ final class BlockPacker {
 
   /** Changes nothing in {@code rows}, so any threads may call it on a complete block. */
   static byte[] packBlock(EventRows rows) {
+    return packIntoThreadBuffer(rows).toByteArray();
+  }
+
+  /** As {@link #packBlock}, but the result is valid only until this thread packs again. */
+  static ByteWriter packIntoThreadBuffer(EventRows rows) {
     BlockPacker packer = PACKERS.get();
     Arrays.fill(packer.slots, 0, packer.slotCount * SLOT_WORDS, 0);
     Arrays.fill(packer.rowByOrder, (char) 0);
@@ -291,7 +296,7 @@ final class BlockPacker {
     return (int) (source >>> EventRows.SIDE_SHIFT) & 1;
   }
 
-  private byte[] drainColumns(EventRows rows) {
+  private ByteWriter drainColumns(EventRows rows) {
     block.clear();
     EventFormat.writeHeader(
         block, EventFormat.MASKED_VERSION, rows.firstSequence, rows.earlierFillCount);
@@ -329,7 +334,7 @@ final class BlockPacker {
     for (int field = 0; field < EventRows.CLOCK_WORDS; field++) {
       writeClockField(rows, field);
     }
-    return block.toByteArray();
+    return block;
   }
 
   /** Writes the field's first value, or -1 if there is none, and a column of its changes. */

@@ -4,6 +4,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.RetainedFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,7 @@ final class EventLog {
   private final BlockLog blockLog;
   // The complete blocks just before the open one, including every block that is not written yet.
   private final List<CompleteBlock> cachedBlocks = new ArrayList<>();
+  private final BlockBufferPool buffers;
   private BlockEncoder encoder = new LegacyBlockEncoder();
 
   // writtenBlockCount <= submittedBlockCount <= openBlockNumber
@@ -46,6 +48,7 @@ final class EventLog {
   EventLog(HistoryConfig config, Workers workers, Directory directory) {
     this.config = config;
     this.workers = workers;
+    buffers = new BlockBufferPool(config.blocksPerWrite());
     blockLog = BlockLog.open(directory, NAME, config.layout().maxLogFileBytes());
     blockLog.enableReaderPool();
     openBlockNumber = blockLog.getLastKey() + 1;
@@ -119,13 +122,13 @@ final class EventLog {
 
   /** Completes the open block and opens the next, which follows {@code fillCount} fills. */
   void startNextBlock(long firstSequence, long fillCount, long timeUs) {
-    if (hot
-        && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT
-        && encoder instanceof EventRows rows) {
+    if (!(encoder instanceof EventRows rows)) {
+      cachedBlocks.add(new CompleteBlock(encoder.copyBlock()));
+    } else if (hot && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT) {
       cachedBlocks.add(new CompleteBlock(rows));
       encoder = rows.createSuccessor();
     } else {
-      cachedBlocks.add(new CompleteBlock(encoder.copyBlock()));
+      cachedBlocks.add(buffers.createBlock(BlockPacker.packIntoThreadBuffer(rows)));
     }
     if (++openBlockNumber % RATE_WINDOW_BLOCK_COUNT == 0) {
       hot = timeUs - windowStartTimeUs < RATE_WINDOW_BLOCK_COUNT * MAX_HOT_BLOCK_DURATION_US;
@@ -144,12 +147,15 @@ final class EventLog {
     if (firstBlock == endBlock) {
       return;
     }
-    List<byte[]> payloads = getCachedBlocks(firstBlock, endBlock);
+    List<CompleteBlock> blocks = getCachedBlocks(firstBlock, endBlock);
     submittedBlockCount = endBlock;
     boolean startsFile = firstBlock == fileStartBlockNumber;
     workers.runTask(
         workers.writer,
-        () -> blockLog.appendBlocks(firstBlock, payloads, startsFile),
+        () -> {
+          List<ByteBuffer> payloads = blocks.stream().map(CompleteBlock::borrowPayload).toList();
+          blockLog.appendBuffers(firstBlock, payloads, startsFile);
+        },
         () -> onBlocksWritten(endBlock));
   }
 
@@ -158,8 +164,8 @@ final class EventLog {
     Objects.checkIndex(firstBlock, openBlockNumber + 1);
     long endBlock = Math.min(firstBlock + maxBlockCount, openBlockNumber + 1);
     long storedEndBlock = Math.clamp(getFirstCachedBlockNumber(), firstBlock, endBlock);
-    return new BlockRange(
-        blockLog, firstBlock, storedEndBlock, getCachedBlocks(storedEndBlock, endBlock));
+    List<byte[]> payloads = CompleteBlock.viewPayloads(getCachedBlocks(storedEndBlock, endBlock));
+    return new BlockRange(blockLog, firstBlock, storedEndBlock, payloads);
   }
 
   /** Returns a block that the writer has appended. Thread-safe. */
@@ -200,7 +206,7 @@ final class EventLog {
     return openBlockNumber - cachedBlocks.size();
   }
 
-  private List<byte[]> getCachedBlocks(long firstBlock, long endBlock) {
+  private List<CompleteBlock> getCachedBlocks(long firstBlock, long endBlock) {
     List<CompleteBlock> blocks = new ArrayList<>();
     for (long block = firstBlock; block < endBlock; block++) {
       blocks.add(
@@ -208,13 +214,16 @@ final class EventLog {
               ? new CompleteBlock(encoder.copyBlock())
               : cachedBlocks.get((int) (block - getFirstCachedBlockNumber())));
     }
-    return CompleteBlock.viewPayloads(blocks);
+    return blocks;
   }
 
   private void onBlocksWritten(long endBlock) {
     writtenBlockCount = endBlock;
     int retainedCount = Math.max(config.cachedBlockCount(), (int) (openBlockNumber - endBlock));
-    cachedBlocks.subList(0, Math.max(0, cachedBlocks.size() - retainedCount)).clear();
+    List<CompleteBlock> evictedBlocks =
+        cachedBlocks.subList(0, Math.max(0, cachedBlocks.size() - retainedCount));
+    evictedBlocks.forEach(buffers::releaseBlock);
+    evictedBlocks.clear();
     workers.resumeApply();
   }
 }

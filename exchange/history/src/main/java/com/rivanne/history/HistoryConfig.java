@@ -46,7 +46,8 @@ public record HistoryConfig(
           new HistoryLayout(10, 4 << 20, 12, 7, 2, 2, 3, 15, 0), 8, 16, 256, 8, 256, 4096, 1 << 16);
 
   // Measured with DEFAULT and text IDs. It includes the index's tables and the replica's log.
-  private static final long HEAP_BYTES_PER_CACHED_SEQUENCE = 79;
+  // The last term is the slack in the buffers of BlockBufferPool.
+  private static final long HEAP_BYTES_PER_CACHED_SEQUENCE = 79 + 2;
 
   public HistoryConfig {
     if (blocksPerWrite < 1 || blocksPerWrite > maxUnwrittenBlockCount) {

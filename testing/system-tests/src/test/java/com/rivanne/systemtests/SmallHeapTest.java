@@ -22,7 +22,7 @@ class SmallHeapTest {
     try {
       assertThat(node.waitFor()).isEqualTo(1);
       assertThat(new String(node.getInputStream().readAllBytes(), UTF_8))
-          .contains("is too small for the shards of matching-1, which need 512 MiB");
+          .contains("is too small for the shards of matching-1, which need 576 MiB");
     } finally {
       node.destroyForcibly().waitFor();
     }
