@@ -1,6 +1,7 @@
 package com.rivanne.settlement;
 
 import com.rivanne.codec.ByteWriter;
+import java.util.Arrays;
 
 /**
  * Nets the fills of a {@link ShardDelta} by asset and firm. Keeps its arrays between calls, so each
@@ -24,6 +25,7 @@ public final class DeltaNetter {
   // Two longs for each fill: the buy firm above the sell firm, and the change of the buy firm.
   private long[] cashTransfers = new long[0];
   private long[] positionTransfers = new long[0];
+  private int[] indexByInstrument = new int[0];
   // Zero outside writeSection.
   private long[] sumsByFirm = new long[0];
   private int[] changedFirms = new int[0];
@@ -94,7 +96,11 @@ public final class DeltaNetter {
 
   /** Fills {@link #positionTransfers}, and returns the index after each instrument's last fill. */
   private int[] sortByInstrument(int fillCount) {
-    int[] indexes = new int[maxInstrumentId + 2];
+    if (indexByInstrument.length < maxInstrumentId + 2) {
+      indexByInstrument = new int[maxInstrumentId + 2];
+    }
+    int[] indexes = indexByInstrument;
+    Arrays.fill(indexes, 0, maxInstrumentId + 2, 0);
     for (int fill = 0; fill < fillCount; fill++) {
       indexes[instrumentIds[fill] + 1]++;
     }

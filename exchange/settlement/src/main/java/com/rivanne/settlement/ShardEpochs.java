@@ -12,12 +12,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A fill is only appended and digested here. Netting runs on a worker of the one replica that
  * exports the delta, so it costs the order path nothing.
  *
- * <p>The buffer of a settled delta is reused for a later epoch, unless the delta has ever left this
- * class: a worker might then still read it.
+ * <p>The buffer of a settled delta is reused for a later epoch, unless a worker might still read
+ * it: the delta has left this class, other than in a {@link DeltaLease} that is closed.
  */
 public final class ShardEpochs {
   public static final long EPOCH_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -39,8 +40,8 @@ public final class ShardEpochs {
   private static final int MAX_SPARE_BUFFERS = 2;
 
   private final NavigableMap<Long, ShardDelta> unsettledDeltas = new TreeMap<>();
-  // The epochs of the unsettled deltas that have not left this class.
-  private final Set<Long> unsharedEpochs = new HashSet<>();
+  // The open leases of the unsettled deltas that have left this class in no other way.
+  private final Map<Long, AtomicInteger> leaseCountsByEpoch = new HashMap<>();
   private final Deque<long[]> spareBuffers = new ArrayDeque<>();
   private long[] openFills = {};
   private int openFillCount;
@@ -136,7 +137,7 @@ public final class ShardEpochs {
     }
     if (openFillCount > 0) {
       unsettledDeltas.put(getOpenEpoch(), createOpenDelta(openFills));
-      unsharedEpochs.add(getOpenEpoch());
+      leaseCountsByEpoch.put(getOpenEpoch(), new AtomicInteger());
       sealedTotals = sealedTotals.addFills(openFillCount, openDigest, lastFillTerm);
       archive = archive.withSealedEpoch(getOpenEpoch(), lastFillTerm);
       openFills =
@@ -151,8 +152,16 @@ public final class ShardEpochs {
 
   /** Returns the delta of {@code epoch}, or null if it is open, settled or without fills. */
   public @Nullable ShardDelta findDelta(long epoch) {
-    unsharedEpochs.remove(epoch);
+    leaseCountsByEpoch.remove(epoch);
     return unsettledDeltas.get(epoch);
+  }
+
+  /** As {@link #findDelta}, for a caller that tells when it has finished reading. */
+  public @Nullable DeltaLease leaseDelta(long epoch) {
+    ShardDelta delta = unsettledDeltas.get(epoch);
+    return delta == null
+        ? null
+        : new DeltaLease(delta, leaseCountsByEpoch.getOrDefault(epoch, new AtomicInteger()));
   }
 
   /**
@@ -201,7 +210,7 @@ public final class ShardEpochs {
   }
 
   public Snapshot captureSnapshot() {
-    unsharedEpochs.clear();
+    leaseCountsByEpoch.clear();
     long[] fills = Arrays.copyOf(openFills, FillWords.WORD_COUNT * openFillCount);
     return new Snapshot(
         minLedgerTerm,
@@ -240,7 +249,8 @@ public final class ShardEpochs {
   private void removeSettledDeltas() {
     while (!unsettledDeltas.isEmpty() && unsettledDeltas.firstKey() <= settledEpoch) {
       ShardDelta delta = unsettledDeltas.pollFirstEntry().getValue();
-      if (unsharedEpochs.remove(delta.epoch()) && spareBuffers.size() < MAX_SPARE_BUFFERS) {
+      AtomicInteger leaseCount = leaseCountsByEpoch.remove(delta.epoch());
+      if (leaseCount != null && leaseCount.get() == 0 && spareBuffers.size() < MAX_SPARE_BUFFERS) {
         spareBuffers.addLast(delta.fills());
       }
     }

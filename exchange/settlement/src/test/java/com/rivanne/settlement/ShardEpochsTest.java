@@ -97,6 +97,29 @@ class ShardEpochsTest {
   }
 
   @Test
+  void shouldReuseTheFillsOfADeltaOnlyAfterItsLastLeaseIsClosed() {
+    epochs.addFill(0, 1, 2, 100, 5);
+    epochs.sealEpochs(1, 0);
+    DeltaLease openLease = epochs.leaseDelta(1);
+    DeltaLease repeatedLease = epochs.leaseDelta(1);
+    repeatedLease.close();
+    repeatedLease.close();
+    epochs.addFill(0, 3, 4, 101, 6);
+    epochs.sealEpochs(2, 0);
+    DeltaLease closedLease = epochs.leaseDelta(2);
+    closedLease.close();
+
+    for (int epoch = 3; epoch <= 10; epoch++) {
+      epochs.addFill(7, 8, 9, 102, epoch);
+      epochs.sealEpochs(epoch, epoch - 1);
+    }
+
+    assertThat(listFirstFill(openLease.getDelta())).containsExactly(0, 1, 2, 100, 5);
+    assertThat(listFirstFill(closedLease.getDelta())).startsWith(7, 8, 9, 102);
+    assertThat(epochs.leaseDelta(1)).isNull();
+  }
+
+  @Test
   void shouldKeepEveryPriceAndQuantityWithinTheLimits() {
     int epoch = 0;
     for (long price = Limits.MAX_PRICE; price > 0; price /= 2) {

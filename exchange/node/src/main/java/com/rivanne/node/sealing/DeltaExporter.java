@@ -1,6 +1,7 @@
 package com.rivanne.node.sealing;
 
 import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
+import com.rivanne.settlement.DeltaLease;
 import com.rivanne.settlement.DeltaNetter;
 import com.rivanne.settlement.ShardDelta;
 import com.rivanne.transport.Connection;
@@ -26,16 +27,22 @@ final class DeltaExporter {
     this.worker = worker;
   }
 
-  /** Sends {@code delta}, unless the queue is full; the ledger repeats unanswered requests. */
-  void exportDelta(int shard, ShardDelta delta, Connection connection) {
+  /**
+   * Sends the delta, unless the queue is full; the ledger repeats unanswered requests. Closes {@code
+   * lease}.
+   */
+  void exportDelta(int shard, DeltaLease lease, Connection connection) {
     if (queuedFillCount >= MAX_QUEUED_FILLS || queuedDeltaCount >= MAX_QUEUED_DELTAS) {
+      lease.close();
       return;
     }
+    ShardDelta delta = lease.getDelta();
     queuedFillCount += delta.fillCount();
     queuedDeltaCount++;
     worker.execute(
         () -> {
           byte[] rows = netter.computeNets(delta);
+          lease.close();
           loop.execute(
               () -> {
                 queuedFillCount -= delta.fillCount();

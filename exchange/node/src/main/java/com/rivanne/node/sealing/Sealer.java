@@ -14,8 +14,8 @@ import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.node.sealing.SettlementMessage.ShardDeparture;
 import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
 import com.rivanne.replication.Replica;
+import com.rivanne.settlement.DeltaLease;
 import com.rivanne.settlement.SealHistory;
-import com.rivanne.settlement.ShardDelta;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
@@ -193,10 +193,10 @@ public final class Sealer {
 
     private void handleDeltaRequest(DeltaRequest request) {
       HostedShard hosted = shards.get(request.shard());
-      ShardDelta delta =
-          hosted == null ? null : hosted.shard().getEpochs().findDelta(request.epoch());
-      if (delta != null) {
-        exporter.exportDelta(request.shard(), delta, connection);
+      DeltaLease lease =
+          hosted == null ? null : hosted.shard().getEpochs().leaseDelta(request.epoch());
+      if (lease != null) {
+        exporter.exportDelta(request.shard(), lease, connection);
       }
     }
 
