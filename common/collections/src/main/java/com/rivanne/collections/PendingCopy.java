@@ -52,14 +52,14 @@ final class PendingCopy {
         chunk, null, Arrays.copyOfRange(source, offset, offset + countWords(source, offset)));
   }
 
-  /** Returns a copy of all pages. The worker calls it once. */
+  /** Returns a copy of the pages, up to the last chunk. The worker calls it once. */
   long[][] finishCopy() {
     long[][] sources = sourcePages;
     if (isFinished()) {
       throw new IllegalStateException("the copy is finished already");
     }
     long[][] pages = new long[sources.length][];
-    Arrays.setAll(pages, index -> new long[sources[index].length]);
+    Arrays.setAll(pages, index -> new long[countUsedWords(sources[index], index)]);
     for (int chunk = 0; chunk < claims.length(); chunk++) {
       long[] page = pages[chunk / chunksPerPage];
       int offset = getOffset(chunk);
@@ -76,6 +76,11 @@ final class PendingCopy {
 
   private int getOffset(int chunk) {
     return firstChunkOffset + chunk % chunksPerPage * chunkWords;
+  }
+
+  private int countUsedWords(long[] page, int pageIndex) {
+    int chunkCount = Math.min(chunksPerPage, claims.length() - pageIndex * chunksPerPage);
+    return Math.min(page.length, firstChunkOffset + chunkCount * chunkWords);
   }
 
   private int countWords(long[] page, int chunkOffset) {

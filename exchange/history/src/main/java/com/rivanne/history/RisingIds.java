@@ -304,7 +304,7 @@ final class RisingIds {
     for (int counter : counters) {
       lowestUnindexedIds.setWord(counter, getLastBlock(counter, highestIds.getWord(counter)));
     }
-    Span.Builder span = new Span.Builder(spans.getPageCount(), counters.length);
+    Span.Builder span = new Span.Builder(spans.getPageCount());
     for (int counter : counters) {
       long word = highestIds.getWord(counter);
       span.addCounter(counter, highestIds.getId(counter), word >>> BLOCKS_SHIFT);

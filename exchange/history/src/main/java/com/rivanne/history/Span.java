@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.FileFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,18 +87,24 @@ record Span(long firstBlock, List<byte[]> pages) {
     }
   }
 
-  /** Collects the rows of one span. Not thread-safe. */
+  /** Collects the rows of one span, in buffers that the next builder of its thread overwrites. */
   static final class Builder {
-    private static final int TYPICAL_ROW_BYTES = 12;
+    private static final ThreadLocal<List<ByteWriter>> BUFFERS =
+        ThreadLocal.withInitial(ArrayList::new);
 
     private final ByteWriter[] pages;
     private final int[] lastRanks;
 
-    Builder(int pageCount, int rowCount) {
+    Builder(int pageCount) {
+      List<ByteWriter> buffers = BUFFERS.get();
+      while (buffers.size() < pageCount) {
+        buffers.add(new ByteWriter());
+      }
       pages = new ByteWriter[pageCount];
       lastRanks = new int[pageCount];
       for (int page = 0; page < pageCount; page++) {
-        pages[page] = new ByteWriter(TYPICAL_ROW_BYTES * rowCount / pageCount);
+        pages[page] = buffers.get(page);
+        pages[page].clear();
         pages[page].writeByte(VERSION);
       }
     }

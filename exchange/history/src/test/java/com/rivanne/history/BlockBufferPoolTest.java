@@ -42,7 +42,8 @@ class BlockBufferPoolTest {
     pool.releaseBlock(excess);
 
     assertThat(List.of(createBlock(800, 3), createBlock(800, 4)))
-        .allSatisfy(block -> assertThat(getArray(block)).hasSize(900).isNotSameAs(getArray(excess)));
+        .allSatisfy(
+            block -> assertThat(getArray(block)).hasSize(900).isNotSameAs(getArray(excess)));
   }
 
   private CompleteBlock createBlock(int length, int value) {

@@ -28,8 +28,8 @@ final class DeltaExporter {
   }
 
   /**
-   * Sends the delta, unless the queue is full; the ledger repeats unanswered requests. Closes {@code
-   * lease}.
+   * Sends the delta, unless the queue is full; the ledger repeats unanswered requests. Closes
+   * {@code lease}.
    */
   void exportDelta(int shard, DeltaLease lease, Connection connection) {
     if (queuedFillCount >= MAX_QUEUED_FILLS || queuedDeltaCount >= MAX_QUEUED_DELTAS) {
