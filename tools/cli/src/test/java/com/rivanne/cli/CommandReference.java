@@ -126,10 +126,9 @@ final class CommandReference {
 
   private static Row createRow(ArgSpec argument) {
     String name = argument instanceof OptionSpec option ? option.longestName() : "";
-    String text = "| `%s` | %s |\n";
     return new Row(
         name,
-        text.formatted(
+        "| `%s` | %s |\n".formatted(
             formatLabel(argument).replace("|", "\\|"),
             formatText(argument.description()).replace("|", "\\|")));
   }
