@@ -18,6 +18,10 @@ import java.util.random.RandomGenerator;
  * <p>A boot first has a quorum reserve its ID, and then announces it. The announcement supersedes
  * every lower boot, which is what safety needs. The reservation makes the next boot's ID higher
  * than any that was announced, so that a dead boot never supersedes a live one.
+ *
+ * <p>A boot has no reservation if {@code trust} or {@code recover} skips it, if a majority is
+ * damaged, or if it is the sole voter. A higher boot may then be a dead one, so the replica repeats
+ * its handshake under a new ID instead of exiting.
  */
 final class BootRegistry {
   private static final int NONCE_BITS = 32;

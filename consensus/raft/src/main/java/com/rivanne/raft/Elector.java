@@ -10,6 +10,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An election stays open while a later pre-vote runs, so voters whose sync takes longer than the
  * election timeout can still decide it.
+ *
+ * <table>
+ *   <tr><th>Trigger<th>First campaign
+ *   <tr><td>The connection to the leader closes, or the leader resigns<td>At once for the first
+ *       follower in member order, {@code staggerTicks} later for each further one. For 60 s after
+ *       its restart, the first follower comes last.
+ *   <tr><td>A pre-vote arrives from a replica with an older log, and there is no leader<td>At once
+ *   <tr><td>The leader is silent for its {@code LeaderTimeout}<td>In member order, as after a
+ *       disconnect
+ *   <tr><td>A vote request arrives from a replica with an older log<td>After {@code staggerTicks},
+ *       unless that replica wins
+ *   <tr><td>A campaign has no winner<td>After 1 to 2 times {@code electionTicks}
+ *   <tr><td>Leadership transfer<td>Once the target has the whole log, without a pre-vote
+ * </table>
  */
 final class Elector {
   private static final int NO_VOTE = -1;

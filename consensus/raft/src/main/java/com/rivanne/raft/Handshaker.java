@@ -10,6 +10,15 @@ import org.jspecify.annotations.Nullable;
  * Exchanges handshakes, and runs the two rounds that admit the local boot: a quorum reserves its
  * ID, and a quorum then stores its announcement. The answers of the second round carry every term
  * in which an earlier boot helped to elect a leader, and every boot that one helped to admit.
+ *
+ * <p>A sole voter has no quorum that overlaps those of later memberships. Its handshake needs the
+ * membership of every other node of its stored placement and of the newest one, and of every
+ * matching node if it has missed a revision between them. A revision is not missed if a node
+ * without a replica has seen that it left the placement unchanged, which the file {@code
+ * placements} keeps across restarts. While an awaited node is dead, {@code drain} and {@code
+ * remove-node} cannot finish: start or replace that node, or run {@code trust}, which skips the
+ * handshake. A node that {@code cluster.toml} names as a shard's only replica starts once a
+ * majority of the ledger nodes has confirmed the file's revision.
  */
 final class Handshaker {
   private final RaftConfig config;

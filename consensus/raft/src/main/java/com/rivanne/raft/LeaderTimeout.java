@@ -5,6 +5,12 @@ package com.rivanne.raft;
  * interval between heartbeats and the leader's pauses. A busy leader without pauses needs neither
  * margin, so the timeout shrinks with the longest recent gap between messages. See
  * journal/decisions/consensus/failover-at-peak.md.
+ *
+ * <p>A follower's timeout is {@code election_timeout_ms}, less 50 ms for each 10 ms by which the
+ * longest recent gap between its leader's messages is under 70 ms. It shrinks by at most 100 ms,
+ * and not below 250 ms. So by default a busy shard waits 250 ms, and an idle one, or one whose
+ * leader has paused in the last seconds, 350 ms. Timeouts count ticks of the follower's loop, so
+ * its own pauses do not count.
  */
 final class LeaderTimeout {
   private static final int MIN_TIMEOUT_TICKS = 25;

@@ -11,6 +11,10 @@ import java.util.stream.Stream;
  * The replicas of a group. It is not a log entry: like the term, it is part of the hard state, and
  * a replica adopts any newer one that it receives. See {@code docs/contributors/consensus.md}.
  *
+ * <p>With two voters, a unanimous quorum includes the learners, and a learner with the best log
+ * campaigns and becomes a voter. An empty disk halts two voters during a change from or to one
+ * voter.
+ *
  * @param term the term of the leader that created it
  * @param version rises with every change; 0 marks a guess of a replica with empty storage
  * @param voterIds earlier voters campaign first when the group is known to have no leader

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link #appendBlock}, {@link #syncFiles} and {@link #close} belong to one serial worker. Any
  * worker may read, and sees a block once {@link #appendBlock} has returned.
+ *
+ * <p>A lookup is a binary search in the index file, so memory does not grow with the number of
+ * blocks. An entry that the disk wrote to the wrong position is detected as corrupt: its key must
+ * lie within its file's bounds, the block that a search finds must hold the key, and consecutive
+ * entries must describe adjacent payloads. Scrubbing, downloads and backups check the last
+ * condition too.
  */
 public final class BlockLog implements AutoCloseable {
   public static final long NO_KEY = -1;

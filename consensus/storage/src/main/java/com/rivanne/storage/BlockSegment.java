@@ -7,6 +7,16 @@ import java.util.HexFormat;
 /**
  * The extent of one pair of files of a {@link BlockLog}: a data file with the concatenated payloads
  * and an index file with one fixed-size entry for each block.
+ *
+ * <p>The files are named {@code <log>-<first key in hex>}. A new pair starts when the data file has
+ * reached its size limit.
+ *
+ * <table>
+ *   <tr><th>File<th>Content
+ *   <tr><td>{@code .blocks}<td>File header ({@code RVBL}, version 1, checksum), then the payloads
+ *   <tr><td>{@code .index}<td>24 bytes for each block: key (8), position (4), length (4), payload
+ *       checksum (4), entry checksum (4)
+ * </table>
  */
 record BlockSegment(String baseName, long firstKey, long lastKey, int blockCount, long dataLength) {
   static final FileFormat FORMAT = new FileFormat("RVBL", 1);

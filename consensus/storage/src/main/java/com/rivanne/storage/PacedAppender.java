@@ -4,6 +4,8 @@ package com.rivanne.storage;
  * Appends bulk data to a file and writes it back at each multiple of {@link #WRITE_BACK_BYTES}, so
  * that a sync of the write-ahead log never queues behind one large write. Only {@link #sync} makes
  * the data durable, and reports a failed write-back. Not thread-safe.
+ *
+ * <p>Block logs and snapshots are written back in chunks of 256 KiB, one at a time in each process.
  */
 public final class PacedAppender implements AutoCloseable {
   // The replicas of a group fill their files in step, so on a shared disk they all write at once.

@@ -14,6 +14,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The latest snapshot of one replica and the directory of its retained files. Every method but
  * {@link #getFilesDirectory} blocks; calls that modify the store belong to one serial worker.
+ *
+ * <p>A replica's directory holds {@code snapshot} and the retained files under {@code files/}. A
+ * snapshot is written to {@code snapshot.tmp}, synced and renamed; a start deletes that file. When
+ * it is restored, retained files are truncated to the lengths in its manifest, and unlisted files
+ * are deleted. Extent checksums are CRC-32, because a CRC-32C cannot distinguish records that end
+ * with their own; the CRC-32C of earlier releases is accepted too, for an index file only if its
+ * entries match the data file. They are computed as a file is written, and drive scrubbing and
+ * repair.
+ *
+ * <table>
+ *   <tr><th>Part<th>Content
+ *   <tr><td>File header, 12 bytes<td>{@code RVSN}, version 2, checksum
+ *   <tr><td>Metadata<td>Its length (4), checksum of the state (4), index, term, file count, each
+ *       file's name, length and checksum (4) of each 1 MiB extent, checksum (4)
+ *   <tr><td>State<td>Opaque bytes, to the end of the file
+ * </table>
  */
 public final class SnapshotStore {
   private static final FileFormat FORMAT = new FileFormat("RVSN", 2);

@@ -4,6 +4,13 @@ package com.rivanne.history;
  * Chooses the report sequence at which a restored shard continues. Two restores know nothing of
  * each other, so only time can separate them: each starts at a sequence that equals this clock
  * modulo {@link #PERIOD}, and a shard assigns sequences more slowly than the clock advances.
+ *
+ * <p>After a restore, and after each later {@code recover}, a shard continues at the next report
+ * sequence that equals its leader's clock modulo 2^48. That clock rises by 250,000 each second. So
+ * two restores of any backups share no ID within 35 years, if the clocks are right and the earlier
+ * one averaged fewer sequences than that on the shard until the later one started. A shard has room
+ * for 30 restores and recoveries that are interrupted or follow the previous one within 3.2 days,
+ * and for any number of others. Beyond that, it no longer follows the clock.
  */
 final class SequenceClock {
   /** 35 years of the clock. The first period is left to shards that were never restored. */

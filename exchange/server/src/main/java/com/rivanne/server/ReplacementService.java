@@ -20,6 +20,12 @@ import java.util.concurrent.Executor;
  * Records the operator's {@link Replacement}s in this machine's {@code cluster.toml}. The response
  * is whether the file has a conflicting replacement, and then an error message, or an empty string
  * once the edit is durable.
+ *
+ * <p>Two processes connect only if they agree on both incarnations and replacement IDs, and a peer
+ * closes its connections to the old process before it admits the new one. The new process takes
+ * part only once a majority of its peers has admitted it, so an old process that returns can
+ * complete no quorum. Nor does it restart as its successor: {@code nodes/NAME/incarnation} ties a
+ * machine to the incarnation that it ran, unless it has the new {@code address}.
  */
 public final class ReplacementService {
 

@@ -128,9 +128,10 @@ final class CommandReference {
     String name = argument instanceof OptionSpec option ? option.longestName() : "";
     return new Row(
         name,
-        "| `%s` | %s |\n".formatted(
-            formatLabel(argument).replace("|", "\\|"),
-            formatText(argument.description()).replace("|", "\\|")));
+        "| `%s` | %s |\n"
+            .formatted(
+                formatLabel(argument).replace("|", "\\|"),
+                formatText(argument.description()).replace("|", "\\|")));
   }
 
   private static String formatLabel(ArgSpec argument) {

@@ -19,6 +19,9 @@ import java.util.List;
  * One attempt to give a recovered ledger the epochs that only its lost replicas had, and the day
  * commands between them. Each batch names the end of the log that it continues, so a later attempt
  * can start wherever this one stops. Not for use on an event loop.
+ *
+ * <p>Reads of the settled epoch wait for the rebuild, and for every epoch that all shards had
+ * sealed, because the lost replicas may have reported it.
  */
 final class LedgerRebuild {
   private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;

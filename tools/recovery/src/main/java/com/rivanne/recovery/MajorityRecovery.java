@@ -29,6 +29,32 @@ import java.util.stream.IntStream;
  * Restarts the groups in which a majority has lost its data, each from its most complete replica,
  * but only if no settled epoch can change. See docs/operators/recovery.md. Not for use on an event
  * loop.
+ *
+ * <p>A replica that has lost its log counts as ending at its snapshot, and keeps its files' later
+ * bytes until {@code --accept-data-loss} passes every check. One that has lost its snapshot counts
+ * as ending after epoch 0, and its files stay.
+ *
+ * <p>A shard keeps its log through the last entry that a remaining replica knew to be committed, or
+ * through the last settled fill if that is later. The rest is discarded, because the lost replicas
+ * may have given its order IDs and sequences to other requests.
+ *
+ * <p>A copy may end before the last settled epoch if it has every settled fill. A shard then seals
+ * the epochs that it lacks, and closes each missed day in that day's last epoch. The orders and
+ * cancels of those epochs are lost, and {@code recover} says so.
+ *
+ * <p>Before the ledger restarts, every shard commits an entry that makes it ignore the cuts of
+ * earlier ledger leaders. If such a cut arrived after the plan was made, {@code recover} stops and
+ * asks to be run again. If the original disks return after {@code recover} has stopped, the shards
+ * tell the ledger's leader. Once every ledger node follows it, the ledger elects one whose cuts
+ * they accept.
+ *
+ * <p>The ledger records the Raft term of each shard's last settled fill. A deposed leader whose
+ * uncommitted entries yield the same trades is therefore refused too, since its order IDs may
+ * differ.
+ *
+ * <p>Every replica stores the number of a recovery before it takes effect, so a later one repeats
+ * neither its terms nor its order IDs. That needs one of the group's disks to last from one
+ * recovery to the next.
  */
 public final class MajorityRecovery {
   private static final int LEDGER = ClusterConfig.LEDGER_GROUP_ID;

@@ -12,6 +12,16 @@ import org.jspecify.annotations.Nullable;
  * with tiny writes. These connections therefore take turns, at the rate of a token bucket. See
  * journal/decisions/performance/polling.md. Between hosts, {@link WriteIntervalController}
  * lengthens the interval, and links to nodes then take turns at the same rate.
+ *
+ * <p>Up to 16 connections are written at once, and then one in 4.5 times the median duration of a
+ * write. At 8 µs, each of 40 busy connections is written every 1.4 ms. A loop that polls lowers the
+ * multiple toward 2.7 as its writes shrink below 512 bytes. With many more, the rate rises so that
+ * a round takes 8 ms, if the CPU allows. While clients wait for their turn, a gateway's links to
+ * nodes take turns too, at half that rate.
+ *
+ * <p>A gateway writes a client's output at once when it reaches 16 KiB. Low-priority frames, which
+ * many connections get at the same moment, leave with the connection's next other frame. Failing
+ * that, such connections get a turn at four a millisecond, or faster if that would take over 50 ms.
  */
 final class FlushScheduler<T> {
   /** The interval at the start. A longer one from the controller means that packets are scarce. */

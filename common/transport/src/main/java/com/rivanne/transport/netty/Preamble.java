@@ -17,6 +17,12 @@ import javax.security.auth.x500.X500Principal;
  * The dialer's first message on the node port, inside TLS: five 32-bit and three 64-bit
  * little-endian integers. The listener answers with one {@link Reply} byte, and frames follow if it
  * accepted.
+ *
+ * <p>The 32-bit integers are the version, the dialer's node ID (-1 for the operator), and the
+ * target's node ID, loop index and service ID. The 64-bit ones are, for each of the two nodes, its
+ * incarnation (high half) and replacement ID, and then the restore ID. The replies are 0 accepted,
+ * 1 unsupported version, 2 wrong identity, 3 service not listening, 4 wrong incarnation and 5 wrong
+ * restore ID.
  */
 record Preamble(
     int version,

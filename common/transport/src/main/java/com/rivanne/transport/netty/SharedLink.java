@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A frame is its {@link FrameType} as one byte, a 32-bit stream ID, and the type's content. The
  * dialer assigns the IDs. Frames of a stream that has closed here are ignored.
+ *
+ * <p>The listener checks identity and incarnations again for each {@code OPEN}. Without a {@code
+ * REPLY} after 1 s, the dialer closes the socket and all its streams. A {@code DATA} frame has up
+ * to 16 KiB, and at most 4 MiB of a stream are undelivered. The socket closes with its last stream.
  */
 abstract class SharedLink implements ConnectionHandler {
   private static final FrameType[] FRAME_TYPES = FrameType.values();

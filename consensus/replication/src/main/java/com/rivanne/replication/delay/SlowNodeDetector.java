@@ -10,6 +10,10 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A node can look healthy only because it leads nothing. It therefore stays slow for a hold
  * time, which doubles with each relapse.
+ *
+ * <p>A node is <em>slow</em> once its delay has exceeded 5 ms plus four times the median of its
+ * peers' delays for 300 ms, and until it has not for 5 s. That time doubles with each relapse, up
+ * to 320 s.
  */
 public final class SlowNodeDetector {
   private static final long MIN_EXCESS_NS = TimeUnit.MILLISECONDS.toNanos(5);

@@ -10,6 +10,11 @@ import java.util.concurrent.TimeUnit;
  * Gives the {@link SlowNodeDetector} the delays of one event loop: the lateness of its timer, the
  * round trip to its fastest peer, and the duration of its syncs. These show a lack of CPU time,
  * packet loss and a slow disk. Owned by the event loop.
+ *
+ * <p>Every 50 ms, each event loop samples the lateness of its timer, a sync of the log, and the
+ * round trips of its two connections to each peer, beyond their shortest. Each is averaged over 1.5
+ * s without its longest sample, so one pause has no effect. A loop's delay is its lateness plus its
+ * fastest peer's round trips. A node's is the median of its loops plus the sync.
  */
 final class DelayMonitor {
   private static final long INTERVAL_NS =

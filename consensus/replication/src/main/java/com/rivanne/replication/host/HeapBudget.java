@@ -6,6 +6,32 @@ import java.util.List;
 /**
  * Compares the heap that a node's state machines need with its maximum.
  *
+ * <p>A matching node estimates these uses of its heap:
+ *
+ * <ul>
+ *   <li><em>Caches</em> take about 5 MiB for each replica of a shard, once it has had traffic.
+ *   <li><em>ID filters</em> take about 2 bytes for each indexed client order ID until its day is
+ *       archived, and the output of their next merges.
+ *   <li><em>Books</em> take 170 to 330 bytes for each resting order, and the largest two on each
+ *       event loop 170 to 330 more for their snapshots. Text IDs cost most. A table counts with its
+ *       next size once it is seven eighths full. Cancels free about a third of this. The rest is
+ *       released when books take half of their limit and a shard has fallen to half of its peak and
+ *       to 524,288 orders. That pauses the shard's event loop, by up to about 150 ms. If it
+ *       releases over 1/1024 of the heap, the shard saves a snapshot, so that a restart does not
+ *       load the peak.
+ * </ul>
+ *
+ * <p>The limits of docs/operators/recovery.md count these as books too:
+ *
+ * <table>
+ *   <tr><th>Use<th>Heap
+ *   <tr><td>Price levels<td>6 KiB for each instrument, up to 520 KiB from a wide book until it is
+ *       empty, and 100 bytes for each level far from the best
+ *   <tr><td>Checkpoints<td>Their size, and three times more in a snapshot
+ *   <tr><td>One backup, whether or not it runs<td>64 to 100 bytes for each resting order, and the
+ *       checkpoints. A further backup waits unless it fits below the limit of books.
+ * </table>
+ *
  * @param stateBytes the allocated states, the largest snapshots that can be saved at once, and
  *     {@code backupBytes}
  * @param backupBytes what the running backups hold, or one backup would if that is more

@@ -22,6 +22,13 @@ import org.slf4j.LoggerFactory;
  * Verifies the snapshots and retained files of one event loop's replicas in an endless, paced
  * cycle, so that corruption of cold data is repaired before the other copies are corrupted too. One
  * step is in progress at a time, which alternates between the loop and a worker.
+ *
+ * <p>The scrubber reads up to 4 MiB/s for each event loop, or a sixteenth of that while the loop
+ * appends over 512 KiB/s to the log. It does not cover bytes appended since a replica's last
+ * snapshot, which the log can rebuild. It reads through the page cache, so it sees damage on the
+ * medium only once the pages have been evicted. The write-ahead log has a scrubber of its own, at
+ * the same rates for each node. It reads from the device and pauses for 5 s between passes, so a
+ * pass over 512 MiB takes over 2 minutes.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);

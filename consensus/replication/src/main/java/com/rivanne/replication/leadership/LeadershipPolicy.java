@@ -14,19 +14,38 @@ import java.util.concurrent.TimeUnit;
  * Decides whether a replica campaigns, and when and to whom a leader gives up its leadership. The
  * first rule that applies wins:
  *
- * <ol>
- *   <li>A leader that commits nothing, although a majority could without it, resigns.
- *   <li>An unhealthy leader transfers to the best successor, or else to any electable follower.
- *   <li>A leader transfers to a successor with higher connectivity. At equal connectivity, a slow
- *       node ranks below one that is not.
- *   <li>A new leader on a loop with a backlog transfers to the best successor.
- *   <li>A leader transfers to the successor that the load balancer or the placement names.
- * </ol>
+ * <table>
+ *   <tr><th>Condition<th>Action
+ *   <tr><td>Nothing has committed for 2 election timeouts, at least 1 s, while a majority of
+ *       electable followers answers heartbeats<td>Resign, and do not campaign until entries commit
+ *       again
+ *   <tr><td>The replica is stopping or behind, or its disk is not healthy<td>Transfer to the best
+ *       successor, or else to any electable follower
+ *   <tr><td>The node is slow, and a successor's is not<td>Transfer to the best successor
+ *   <tr><td>A successor has had higher connectivity for 400 ms, or 2 s in the ledger<td>Transfer
+ *       to the best successor
+ *   <tr><td>The replica has just won, and its event loop has a backlog<td>The same
+ *   <tr><td>The load balancer names a successor, or the preferred replica has been one for 4
+ *       election timeouts<td>Transfer to it
+ * </table>
  *
  * <p>A successor is electable, in the placement, up to date, and has at least the leader's
  * connectivity. So no rule undoes an earlier one, and a failure that affects all replicas alike
  * moves nothing. Timeouts count checks, so a pause of this process expires none. Owned by the event
  * loop.
+ *
+ * <p>A follower reports its <em>connectivity</em> in each heartbeat response. For a shard, it is
+ * the number of gateways that have pinged within 800 ms. For the ledger, it is 1,024 for each shard
+ * of whose voters a majority answers and applies seals, plus the number of gateways that have
+ * echoed a probe within 1 s.
+ *
+ * <p>In a group without a majority of healthy disks, a lack of disk space or heap does not make a
+ * replica unhealthy. Such a leader transfers to a successor that lacks neither.
+ *
+ * <p>A replica that is unhealthy or has resigned still campaigns once the group has had no leader
+ * for an election timeout, because it may have the only log that can win. It also finishes an
+ * election that it has started. Apart from this policy, Raft transfers leadership only to remove
+ * the leader from the group.
  */
 public final class LeadershipPolicy {
   public static final int CHECK_INTERVAL_MS = 50;

@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each holds its files open, so later snapshots may delete them, and expires if its backup stops
  * sending requests.
+ *
+ * <p>Each replica keeps a snapshot of the first state that has sealed an epoch which the backup
+ * command chose a moment ahead. The command accepts the snapshots only if every shard has sealed
+ * the ledger's last settled epoch, and still holds the fills of all later ones. A replica keeps its
+ * snapshot's files open until the command ends or has been silent for 60 s.
  */
 public final class BackupPin {
   private static final long LEASE_NS = TimeUnit.SECONDS.toNanos(60);

@@ -42,6 +42,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Owned by the replica's event loop. A task on a worker gets its inputs as arguments and posts
  * its result to the loop; it uses no mutable field of this class.
+ *
+ * <p>A replica whose snapshot is older than its last release starts as damaged. It ignores its WAL
+ * entries even if all of them remain, because the next write may recycle the released ones. The
+ * entries, a corrupt snapshot and the retained files stay on disk until a leader sends entries or
+ * asks for a download. So do the bytes beyond the manifest after a loss of the WAL.
  */
 public final class StateMachineLifecycle {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateMachineLifecycle.class);

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * failed, so a file can be assembled from copies that are all corrupt somewhere. After a round
  * without progress the next round asks for a newer snapshot, because a merge may have deleted the
  * file on every peer.
+ *
+ * <p>A download fetches up to four groups at a time for each event loop, each at up to 100 MiB/s.
+ * Its source keeps up to 64 MiB of the log that follows the snapshot.
  */
 public final class SnapshotDownload {
   private final LoopContext context;

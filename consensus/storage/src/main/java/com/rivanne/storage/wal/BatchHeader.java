@@ -10,6 +10,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * The header of a batch, which starts at a block boundary.
  *
+ * <p>A batch starts at a 4 KiB boundary and is padded with zeros:
+ *
+ * <table>
+ *   <tr><th>Offset<th>Bytes<th>Field
+ *   <tr><td>0<td>4<td>{@code RVWL}
+ *   <tr><td>4<td>4<td>Version, 3
+ *   <tr><td>8<td>8<td>Sequence number of the batch, consecutive across segments
+ *   <tr><td>16<td>8<td>Sequence number of the batch at which recovery starts
+ *   <tr><td>24<td>4<td>Number of the segment that takes the next batch
+ *   <tr><td>28<td>8<td>Length of that segment
+ *   <tr><td>36<td>4<td>Length of the body
+ *   <tr><td>40<td>4<td>Checksum of the body
+ *   <tr><td>44<td>4<td>Checksum of the 44 bytes before it
+ *   <tr><td>48<td>The rest<td>Body: records
+ * </table>
+ *
+ * <p>Segments up to {@code 10000000.wal} have version 1 or 2, without markers. They are read, ended
+ * with an empty batch, and deleted instead of recycled. After the end of such a log, a header
+ * counts only if its version, its sequence numbers and its next segment are possible there. Version
+ * 1 holds the two indexes as hard states of negative group IDs.
+ *
  * @param sequence counts batches across segments, so stale batches of a recycled file never match
  * @param firstLiveSequence the batch at which recovery starts, always the first of its segment
  * @param nextSegment the file of the next batch, which lets recovery detect its loss or truncation

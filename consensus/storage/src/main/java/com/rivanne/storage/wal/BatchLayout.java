@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The division of a batch into blocks. The first block starts with the header, and each further one
  * with a marker, so no byte of a payload is ever where recovery looks for a header.
+ *
+ * <p>A marker has 4 bytes, and is not a part of the body: a zero, and the low 3 bytes of the
+ * sequence number.
  */
 record BatchLayout(int blockBytes, int markerBytes) {
   static BatchLayout forSegment(Segment segment, int blockBytes) {

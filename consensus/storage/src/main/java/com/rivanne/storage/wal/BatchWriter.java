@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes records into batches and writes each with one write-through write. Batches are padded to
  * whole blocks, so no write touches a block with live data. Owned by the log's writer.
+ *
+ * <p>A batch takes no further submission once it holds 1 MiB. A failed write stops the node, after
+ * an attempt to erase the header of its batch.
  */
 final class BatchWriter implements AutoCloseable {
   // A batch names the file of its successor, so the roll is decided before that batch's size is

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * The segments that recovery must read, oldest first, and the groups that pin each. Owned by the
  * log's writer, except for {@link #getPinningGroups}, {@link #getGroupsToRewrite}, {@link
  * #getFirstIntactBatch} and {@link #setSpaceLow}.
+ *
+ * <p>A replica cannot snapshot entries that it has not applied, as when it is cut off, halted or
+ * downloading. Once its oldest segment is 1.25 times the budget behind the end of the log, it
+ * appends its unreleased entries again, provided that this frees twice their size. So the live
+ * segments stay within about that size plus twice the unreleased entries.
  */
 final class LiveSegments {
   private static final long NO_INDEX = -1;

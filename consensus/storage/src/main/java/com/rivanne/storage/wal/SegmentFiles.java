@@ -12,7 +12,12 @@ import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Names, creates and deletes the files of the log's directory. Thread-safe. */
+/**
+ * Names, creates and deletes the files of the log's directory. Thread-safe.
+ *
+ * <p>Segments are named {@code <8 hex digits>.wal}. The number says nothing about their order,
+ * because files are reused without being renamed.
+ */
 final class SegmentFiles {
   private static final Pattern NAME_PATTERN = Pattern.compile("([0-7][0-9a-f]{7})\\.wal");
   private static final String TEMPORARY_SUFFIX = ".tmp";

@@ -15,6 +15,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Spare segments, recycled or pre-written in the background. Called by the log's writer, which
  * never waits for the background worker, and by its scrubber.
+ *
+ * <p>Once three segments are live, further spares are pre-written until the directory has one
+ * segment for every two groups, up to the budget. So an idle node stays small, and a burst
+ * overwrites allocated blocks.
+ *
+ * <p>The oldest segment is recycled once every group has released its entries in it. It is deleted
+ * instead if the directory holds more than 1.5 times the budget plus the spares. When no spare is
+ * ready, the writer continues in a sparse segment of a quarter of the length, which is slower. No
+ * spare is pre-written that would leave less than its own length free.
  */
 final class SegmentPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);

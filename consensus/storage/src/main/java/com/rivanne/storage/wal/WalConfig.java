@@ -3,6 +3,9 @@ package com.rivanne.storage.wal;
 /**
  * Sizes of a {@link WriteAheadLog}. They may change between starts.
  *
+ * <p>By default a segment has 16 MiB, two spares are pre-written in the background, and the budget
+ * is 512 MiB.
+ *
  * @param segmentBytes length of a pre-written segment; a batch that does not fit extends its file
  * @param budgetBytes total length of live segments above which {@link
  *     WriteAheadLog#getPinningGroups} asks for snapshots

@@ -3,7 +3,31 @@ package com.rivanne.storage.wal;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
-/** One record of a batch. Fields that its type does not use are zero or empty. */
+/**
+ * One record of a batch. Fields that its type does not use are zero or empty.
+ *
+ * <p>It is a type byte, the varints group (zigzag), index, term and payload length, and the
+ * payload.
+ *
+ * <table>
+ *   <tr><th>Type<th>Record<th>Effect
+ *   <tr><td>0<td>Entry<td>Replaces the group's entries from this index on; all of them if it
+ *       leaves a gap.
+ *   <tr><td>1<td>Hard state<td>Replaces the group's hard state.
+ *   <tr><td>2<td>Reset<td>Discards the group's entries in favor of a snapshot.
+ *   <tr><td>3<td>Release<td>A durable snapshot covers the entries through this index.
+ *   <tr><td>4<td>Snapshot index<td>Replaces the index of the group's durable snapshot, by which
+ *       the loss of that snapshot is noticed.
+ *   <tr><td>5<td>Commit index<td>Replaces the last index that the replica knew to be committed,
+ *       which a forced recovery keeps.
+ *   <tr><td>6<td>Owner<td>Names the log's node and cluster, in case the file {@code identity} is
+ *       lost.
+ *   <tr><td>7<td>Lineage<td>Replaces the log's lineage, which is in the index field.
+ * </table>
+ *
+ * <p>Every segment starts with a copy of the last records of types 1 and 4 to 7, so recycling never
+ * loses them.
+ */
 record WalRecord(Type type, int groupId, long index, long term, byte[] payload) {
   private static final Type[] TYPES = Type.values();
   private static final int VERSION_1_GROUP_COUNT = 1025;

@@ -15,6 +15,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a log at start-up: finds the last batch, checks that only a torn write can follow it, and
  * replays the unbroken sequence of batches from the first live one that it names.
+ *
+ * <p>It frees entries at their release, so it needs no more memory for them than the running node
+ * did.
+ *
+ * <table>
+ *   <tr><th>Finding<th>Verdict
+ *   <tr><td>The next batch is invalid, and no later header exists<td>Torn write. It is
+ *       overwritten.
+ *   <tr><td>A later header exists<td>Damage
+ *   <tr><td>A live batch is missing or invalid<td>Damage
+ *   <tr><td>A read fails in a live batch, in the first batch of any segment, or where the next
+ *       batch would start<td>Damage
+ *   <tr><td>A read fails after that position<td>The block is overwritten with zeros at once.
+ *   <tr><td>A read fails in the rest of a spare segment, which is read in the background before
+ *       its reuse<td>The segment is deleted.
+ *   <tr><td>The segment for the next batch is missing or too short<td>Damage
+ * </table>
+ *
+ * <p>If a sync fails meanwhile, it leaves the file {@code wal/sync-failed}, and the next start
+ * writes the last batch again.
  */
 final class WalRecovery {
   private final SegmentFiles files;

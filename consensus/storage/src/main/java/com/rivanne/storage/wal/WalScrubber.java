@@ -12,6 +12,11 @@ import org.slf4j.LoggerFactory;
  * Reads a running log concurrently with its writer: first the live batches, and then the unused
  * blocks, because a log that ended just before an unreadable one would count as damaged. Used by
  * one worker at a time.
+ *
+ * <p>The unused blocks are those of the last segment and of the spares. After any damage, the
+ * writer continues in a new segment, every group appends its unreleased entries again from memory,
+ * and the earlier segments and the spares are deleted. That needs no peer, and the node keeps
+ * voting. An unreadable spare is only deleted.
  */
 final class WalScrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(WalScrubber.class);

@@ -5,7 +5,15 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import java.util.List;
 
-/** The trading days that the ledger has closed, and the schedule that it announces to shards. */
+/**
+ * The trading days that the ledger has closed, and the schedule that it announces to shards.
+ *
+ * <p>The ledger's log fixes the day's last epoch at 101 epochs after the last settled one. No shard
+ * can have sealed that epoch yet, because a shard seals at most 100 epochs beyond the settled epoch
+ * that it knows. To seal it, a shard must hear of a later settled epoch, and that message also
+ * carries the close. To shorten the wait, each cut advances by five epochs until the close, as long
+ * as settlement keeps up.
+ */
 public record TradingCalendar(List<ClosedDay> closedDays, DaySchedule schedule) {
   public static final TradingCalendar INITIAL = new TradingCalendar(List.of(), DaySchedule.NONE);
 

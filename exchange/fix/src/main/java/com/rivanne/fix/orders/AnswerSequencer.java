@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * Merges a session's direct answers with its reports, which arrive on another connection. Within a
  * shard, answers leave in request order. One that states an order's status follows the reports that
  * led to that status, and precedes the report of any later cancel or replace. Loop-owned.
+ *
+ * <p>Where both cannot hold, for example because the order was accepted after that later cancel,
+ * the request is refused as {@code busy}. If a shard has stored its rejection, the {@code ClOrdID}
+ * is used, so the answer is {@code unknown}, as it is if the order's status cannot be read. A
+ * repeat of the request gets the rejection.
  */
 final class AnswerSequencer {
   private final ReportRelay relay;

@@ -11,6 +11,11 @@ import java.util.concurrent.TimeUnit;
  * outbound MsgSeqNum well ahead, to which the connection skips before it refuses. The number that
  * the initiator expects at its next Logon then shows whether it may have received a refusal. Owned
  * by the event loop.
+ *
+ * <p>Before it refuses a cancel or mass cancel, the gateway skips up to 10,000 of its sequence
+ * numbers with a gap fill, at most once a minute. If its connection then ends without a saved
+ * state, the initiator's next ResendRequest or {@code NextExpectedMsgSeqNum} shows that, and no
+ * resent cancel is executed.
  */
 public final class RefusalTracker {
   // A connection that sends this many messages after its last save counts as having refused.

@@ -16,6 +16,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the cluster stores about a FIX session, so that any gateway can continue it.
  *
+ * <p>Some engines count the Logout that refuses a Logon as a received message, and then expect a
+ * higher number than the gateway has stored. The gateway cannot tell whether an engine did, but
+ * each refused Logon has also used one of the initiator's own numbers. So the gateway raises the
+ * {@code MsgSeqNum} of its next Logon by as many numbers as the initiator has used beyond the
+ * stored one. If the Logon has {@code NextExpectedMsgSeqNum}, it raises it only up to that value.
+ * The counted numbers may be those of missed reports. So for each number before its Logon that the
+ * initiator does not resend as an application message, one more unconfirmed report is sent again,
+ * with {@code PossResend}.
+ *
  * @param nextInboundSequence the initiator has received the answer to every message before it
  * @param inboundDay no later message arrived before this trading day; 0 if none has arrived
  * @param nextOutboundSequence above every MsgSeqNum that was sent, or will be before the next save

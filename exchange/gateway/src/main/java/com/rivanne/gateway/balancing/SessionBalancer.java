@@ -14,6 +14,10 @@ import java.util.concurrent.TimeUnit;
  * busiest loops with the idlest ones, and moves half of a difference that has lasted two rounds. A
  * shorter one comes from a stall, which a move would prolong. Owned by the first loop. See
  * journal/decisions/gateway/session-balancing.md.
+ *
+ * <p>New connections go to the loops round-robin. Every second the gateway counts each loop's
+ * received frames and sent reports, and pairs the busiest loops with the idlest. If a pair differs
+ * by 15% and by 5,000 messages for two seconds in a row, up to 16 sessions move to close the gap.
  */
 public final class SessionBalancer {
   private static final long ROUND_NS = TimeUnit.SECONDS.toNanos(1);

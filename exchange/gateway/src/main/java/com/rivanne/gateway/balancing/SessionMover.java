@@ -17,6 +17,12 @@ import java.util.concurrent.TimeUnit;
  * Moves sessions from one event loop to another, unnoticed by their clients. A session's input is
  * paused until its requests are answered. The other loop then takes over the socket, and subscribes
  * from the cursor at which this one stopped, as a client does after a failover. Loop-owned.
+ *
+ * <p>The pause takes about 100 ms at most. If the other loop has another trading day or listing, or
+ * would refuse the logon, the connection closes and the client reconnects.
+ *
+ * <p>A session stays on its loop if it has cancel-on-disconnect, market data or checkpoints, and
+ * while it is behind in its reports or awaits a shard that is 200 ms late.
  */
 public final class SessionMover {
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);

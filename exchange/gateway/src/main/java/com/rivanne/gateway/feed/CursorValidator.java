@@ -11,6 +11,13 @@ import java.util.List;
  * Closes sessions whose cursor lies in the future, such as one stored from another cluster, since
  * they would silently miss reports. A valid cursor can be ahead of a deposed leader's feed, so it
  * is refused only after a leader has kept sealing epochs without reaching it. Loop-owned.
+ *
+ * <p>A cluster's first history ID is derived from its cluster ID, so a cursor of another cluster
+ * gets {@code INVALID_CURSOR} at once. Clusters created before release 0.3.0 share ID 0, so there
+ * the Java client stores a cluster ID in the cursors of a subscription or an order list, and
+ * compares it. Their gateways refuse any other foreign cursor only if it lies in the future: if a
+ * leader keeps sealing epochs for 2 s without reaching it, or its fill epoch is over 200 epochs
+ * ahead of running shards.
  */
 final class CursorValidator {
   private static final int MAX_SEALING_TICKS = 20;

@@ -10,6 +10,10 @@ import java.util.function.Consumer;
  * The latest reports of one shard's feed that a lagging subscription has missed. It then needs
  * history only up to the position at which it fell behind, and need not chase the moving head.
  * Loop-owned.
+ *
+ * <p>While any subscription lags, a loop keeps the latest 2 MiB of that shard's feed, from which a
+ * session that was briefly congested catches up without a page. It buffers nothing else for a slow
+ * client beyond its connection's output.
  */
 final class FeedBacklog {
   private static final int BATCH_OVERHEAD_BYTES = 48;

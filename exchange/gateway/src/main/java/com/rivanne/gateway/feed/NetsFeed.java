@@ -28,6 +28,14 @@ import org.jspecify.annotations.Nullable;
  * Delivers settled nets to a loop's subscriptions, in epoch order and without gap or repeat. One
  * long poll follows the head of the ledger for all subscribed firms. A second one serves the
  * cursors that are behind the head, so that they delay no other cursor. Loop-owned.
+ *
+ * <p>A loop delivers about 16 KiB of the head's page in each iteration, and serves requests in
+ * between.
+ *
+ * <p>A session that got a net or a report in an epoch is told when that epoch settles. So are all
+ * others on a loop with up to 128 subscriptions. With more, the others are told with their progress
+ * messages or, if they get none, once in {@code ceil(subscriptions / 128)} epochs. Nets, settled
+ * epochs and progress messages are written with low priority.
  */
 final class NetsFeed {
   // Cursors share a catch-up page if they are this close. Others take turns.

@@ -13,7 +13,12 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Attaches subscriptions to the feeds of a loop and keeps the leaders' filters current. */
+/**
+ * Attaches subscriptions to the feeds of a loop and keeps the leaders' filters current.
+ *
+ * <p>Every 100 ms, 32 subscriptions of a loop in turn get progress messages that advance their idle
+ * cursors, or more if a round would exceed 2 s.
+ */
 public final class SubscriptionManager {
   // The more subscriptions, the less often each gets progress messages. The interval is bounded,
   // because after a failover the leaders must scan all history since a cursor last advanced.

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Runs one request at a time against the ledger. It moves to the next replica whenever the current
  * one is closed, silent or has nothing new, and takes the first useful response from any of them.
  * Settled epochs never change, so every replica's page is correct. Loop-owned.
+ *
+ * <p>The timeouts are 500 ms of silence, and 300 ms without anything new.
  */
 public final class LedgerPoller {
   private static final int MAX_WAIT_MS = 300;

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * <p>The replaced connection stays open, and carries pings and presence updates, until its
  * successor works. A close would tell a matching loop that was merely paused or slow that this
  * gateway's cancel-on-disconnect sessions have ended.
+ *
+ * <p>The gateway pings each link every 200 ms. A ping that is unanswered for 1 s makes the link's
+ * leaders unreachable, and after 5 s the connection is replaced. The old one carries only pings and
+ * {@code PRESENCE} until the new one works, so that a paused node sees no disconnect. Timeouts
+ * count timer ticks, so a pause of the gateway itself expires nothing.
  */
 public final class MatchingLink {
   private static final int UNRESPONSIVE_TICKS = 10;

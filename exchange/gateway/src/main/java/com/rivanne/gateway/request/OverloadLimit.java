@@ -5,6 +5,23 @@ package com.rivanne.gateway.request;
  * does not show that: it also follows a stall or an election, and then shrinks by itself. So the
  * limit applies only once the queue has grown for a second in which the shard kept answering.
  * Loop-owned. See journal/decisions/gateway/gateway-overload.md.
+ *
+ * <p>A loop treats a shard as overloaded once all of these hold:
+ *
+ * <ul>
+ *   <li>Throughout the last second, the shard answered, and was offered at least 10% more than
+ *       that.
+ *   <li>Its queue holds more than it answers in 700 ms, at its best rate of that second, or in 200
+ *       ms if the fixed limits already refuse requests.
+ *   <li>The loop has more than 16,384 unanswered requests in all.
+ * </ul>
+ *
+ * <p>The queue is then limited to what the shard answers in 20 ms, or in up to 200 ms if it
+ * otherwise serves under 70% of its capacity. Beyond that, new orders and replaces get {@code busy}
+ * at once, but only for instruments that are offered more than their max-min fair share of that
+ * capacity. Cancels pass, and so does a credential that holds less than an equal part of the limit.
+ * The limit ends after a second without a refusal, or when the leader changes. Until it has started
+ * and the queue has drained, which takes about 2 s, the whole shard waits.
  */
 final class OverloadLimit {
   private static final int WINDOW_TICKS = 10;
