@@ -2,28 +2,45 @@ package com.rivanne.settlement;
 
 import com.rivanne.codec.ByteReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * Nets one epoch across shards, one delta at a time as they arrive. Not thread-safe.
  *
  * <p>Each instrument belongs to one shard, so a delta's positions are already final and only cash
- * has to be summed. Adding a delta counts its positions by firm, and {@link #buildChunks} moves
- * them to the indexes that follow from those counts.
+ * has to be summed. Adding a delta groups its positions into buckets of firms. Each {@link
+ * Partition} then sorts and packs a few buckets, which fit the CPU cache.
  */
 public final class EpochAccumulator {
   // The usual size of a row in the encoding of NetsWriter.
   private static final int ROW_BYTES = 4;
+  private static final int CHUNK_BYTES_PER_BUCKET_FIRM = 16;
+  private static final int MIN_CHUNKS_PER_PARTITION = 4;
 
-  private final NavigableMap<Integer, ByteReader> positionsByShard = new TreeMap<>();
+  private final NavigableMap<Integer, DeltaPositions> positionsByShard = new TreeMap<>();
   private final Int128Sums cashByFirm = new Int128Sums();
-  private int[] positionCountsByFirm = new int[0];
-  private int maxInstrumentId;
-  private boolean hasSplitPosition;
+  private final int bucketBits;
+  private final DeltaPositions.Decoder decoder;
+  private int maxFirm;
+
+  /** The rows of a range of firms. Several threads may build partitions once no delta is added. */
+  @FunctionalInterface
+  public interface Partition {
+    List<byte[]> buildChunks();
+  }
+
+  public EpochAccumulator() {
+    this(LedgerConfig.DEFAULT);
+  }
+
+  public EpochAccumulator(LedgerConfig config) {
+    bucketBits =
+        Integer.numberOfTrailingZeros(
+            Integer.highestOneBit(config.chunkBytes() / CHUNK_BYTES_PER_BUCKET_FIRM | 1));
+    decoder = new DeltaPositions.Decoder(bucketBits);
+  }
 
   /** Adds the output of {@link DeltaNetter}, once for each shard and in any order of shards. */
   public void addDelta(int shard, byte[] nets) {
@@ -32,11 +49,9 @@ public final class EpochAccumulator {
     }
     ByteReader reader = new ByteReader(nets);
     sumCash(reader);
-    positionsByShard.put(shard, copyReader(reader));
-    while (reader.hasRemaining()) {
-      maxInstrumentId = Math.max(maxInstrumentId, reader.readVarInt());
-      countPositions(reader);
-    }
+    positionsByShard.put(shard, decoder.readPositions(reader));
+    maxFirm = Math.max(maxFirm, decoder.getMaxFirm());
+    cashByFirm.ensureCapacity(maxFirm + 1);
   }
 
   /**
@@ -45,84 +60,80 @@ public final class EpochAccumulator {
    * result does not depend on the order in which deltas were added.
    */
   public List<byte[]> buildChunks(int chunkBytes, int shardCount) {
-    List<byte[]> chunks = new ArrayList<>();
-    buildChunks(chunkBytes, shardCount, chunks::add);
-    return chunks;
+    return listPartitions(chunkBytes, shardCount).stream()
+        .flatMap(partition -> partition.buildChunks().stream())
+        .toList();
   }
 
-  /** Passes each of the same chunks to {@code consumer} as soon as it is packed. */
-  public void buildChunks(int chunkBytes, int shardCount, Consumer<byte[]> consumer) {
-    FirmRows rows = sortByFirm();
-    RowPacker packer = new RowPacker(rows, shardCount, maxInstrumentId);
-    int startFirm = rows.findNextFirm(0);
-    while (startFirm < rows.getEndFirm()) {
-      int endFirm = rows.findChunkEnd(startFirm, chunkBytes / ROW_BYTES);
-      byte[] chunk =
-          hasSplitPosition || rows.hasWideCash(startFirm, endFirm)
-              ? rows.encodeRows(startFirm, endFirm)
-              : packer.packRows(startFirm, endFirm);
-      // The parts of split positions can cancel out.
-      if (chunk.length > 0) {
-        consumer.accept(chunk);
-      }
-      startFirm = rows.findNextFirm(endFirm);
+  /** Returns the partitions that build the result of {@link #buildChunks}, in its order. */
+  public List<Partition> listPartitions(int chunkBytes, int shardCount) {
+    List<Partition> partitions = new ArrayList<>();
+    int chunkRowCount = chunkBytes / ROW_BYTES;
+    int bucketCount = positionsByShard.isEmpty() ? 0 : (maxFirm >>> bucketBits) + 1;
+    int nextBucket = 0;
+    while (nextBucket < bucketCount) {
+      int startBucket = nextBucket;
+      int endBucket =
+          findPartitionEnd(startBucket, bucketCount, MIN_CHUNKS_PER_PARTITION * chunkRowCount);
+      partitions.add(
+          () -> packChunks(sortByFirm(startBucket, endBucket), chunkRowCount, shardCount));
+      nextBucket = endBucket;
     }
+    return partitions;
   }
 
   private void sumCash(ByteReader reader) {
     for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-      int firm = readFirm(reader);
+      int firm = ByteReader.toInt(reader.readVarLongPair());
+      maxFirm = Math.max(maxFirm, firm);
       cashByFirm.addValue(firm, Zigzag.decodeValue(reader.getSecondValue()));
     }
   }
 
-  private void countPositions(ByteReader reader) {
-    long zigzagBits = 0;
-    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-      int firm = readFirm(reader);
-      positionCountsByFirm[firm]++;
-      zigzagBits |= reader.getSecondValue();
+  private int findPartitionEnd(int startBucket, int bucketCount, int minPositionCount) {
+    int endIndex = countPositionsBefore(startBucket) + minPositionCount;
+    int endBucket = startBucket + 1;
+    while (endBucket < bucketCount && countPositionsBefore(endBucket) < endIndex) {
+      endBucket++;
     }
-    hasSplitPosition |= zigzagBits >= DeltaNetter.SPLIT_POSITION;
+    return endBucket;
   }
 
-  /** Reads a change, whose amount is then the second value of {@code reader}. */
-  private int readFirm(ByteReader reader) {
-    int firm = ByteReader.toInt(reader.readVarLongPair());
-    if (firm >= positionCountsByFirm.length) {
-      positionCountsByFirm = Arrays.copyOf(positionCountsByFirm, firm + firm / 4 + 1);
-      cashByFirm.ensureCapacity(positionCountsByFirm.length);
-    }
-    return firm;
-  }
-
-  private FirmRows sortByFirm() {
-    // Each firm's start is at the index after it, where adding its positions makes it the end.
-    int[] indexes = new int[positionCountsByFirm.length + 1];
+  private int countPositionsBefore(int bucket) {
     int positionCount = 0;
-    for (int firm = 0; firm < positionCountsByFirm.length; firm++) {
-      indexes[firm + 1] = positionCount;
-      positionCount += positionCountsByFirm[firm];
+    for (DeltaPositions delta : positionsByShard.values()) {
+      positionCount += delta.getStartIndex(bucket);
     }
-    long[] positions = new long[positionCount];
-    for (ByteReader shardPositions : positionsByShard.values()) {
-      ByteReader reader = copyReader(shardPositions);
-      while (reader.hasRemaining()) {
-        scatterPositions(reader, positions, indexes);
-      }
-    }
-    return new FirmRows(cashByFirm, positions, indexes);
+    return positionCount;
   }
 
-  private static void scatterPositions(ByteReader reader, long[] positions, int[] indexes) {
-    int instrumentId = reader.readVarInt();
-    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-      int firm = (int) reader.readVarLongPair();
-      positions[indexes[firm + 1]++] = FirmRows.joinPosition(instrumentId, reader.getSecondValue());
+  private FirmRows sortByFirm(int startBucket, int endBucket) {
+    int startFirm = startBucket << bucketBits;
+    int[] indexes = new int[Math.min(endBucket << bucketBits, maxFirm + 1) - startFirm + 1];
+    for (DeltaPositions delta : positionsByShard.values()) {
+      delta.countPositions(startBucket, endBucket, indexes, 1 - startFirm);
     }
+    long[] positions = new long[DeltaPositions.convertCountsToStartIndexes(indexes)];
+    for (DeltaPositions delta : positionsByShard.values()) {
+      delta.scatterPositions(startBucket, endBucket, indexes, 1 - startFirm, positions);
+    }
+    return new FirmRows(cashByFirm, positions, startFirm, indexes);
   }
 
-  private static ByteReader copyReader(ByteReader reader) {
-    return new ByteReader(reader.getArray(), reader.getPosition(), reader.getRemaining());
+  private List<byte[]> packChunks(FirmRows rows, int chunkRowCount, int shardCount) {
+    RowPacker packer = new RowPacker(rows, shardCount, decoder.getMaxInstrumentId());
+    List<byte[]> chunks = new ArrayList<>();
+    int startFirm = rows.findNextFirm(rows.getStartFirm());
+    while (startFirm < rows.getEndFirm()) {
+      int endFirm = rows.findChunkEnd(startFirm, chunkRowCount);
+      chunks.add(
+          decoder.hasSplitPosition() || rows.hasWideCash(startFirm, endFirm)
+              ? rows.encodeRows(startFirm, endFirm)
+              : packer.packRows(startFirm, endFirm));
+      startFirm = rows.findNextFirm(endFirm);
+    }
+    // The parts of split positions can cancel out.
+    chunks.removeIf(chunk -> chunk.length == 0);
+    return chunks;
   }
 }

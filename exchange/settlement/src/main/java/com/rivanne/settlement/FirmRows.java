@@ -4,21 +4,23 @@ import com.rivanne.cluster.ledger.Int128;
 import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.codec.ByteWriter;
 
-/** The changes of one epoch in arrays, ordered by firm. Ranges of firms exclude their end. */
+/** The changes of a range of firms in arrays, ordered by firm. Ranges of firms exclude their end. */
 final class FirmRows {
   private static final int INSTRUMENT_BITS = 16;
 
   private final Int128Sums cashByFirm;
   private final long[] positions;
+  private final int firstFirm;
   private final int[] startIndexesByFirm;
 
   /**
    * Wraps the arrays.
    *
    * @param positions results of {@link #joinPosition}; those of a split sum are adjacent
-   * @param startIndexesByFirm ends with the number of positions
+   * @param startIndexesByFirm starts at {@code firstFirm}, and ends with the number of positions
    */
-  FirmRows(Int128Sums cashByFirm, long[] positions, int[] startIndexesByFirm) {
+  FirmRows(Int128Sums cashByFirm, long[] positions, int firstFirm, int[] startIndexesByFirm) {
+ this.firstFirm = firstFirm;
     this.cashByFirm = cashByFirm;
     this.positions = positions;
     this.startIndexesByFirm = startIndexesByFirm;
@@ -28,16 +30,20 @@ final class FirmRows {
     return (zigzagChange << INSTRUMENT_BITS) | instrumentId;
   }
 
+  int getStartFirm() {
+ return firstFirm;
+}
+
   int getEndFirm() {
-    return startIndexesByFirm.length - 1;
+    return firstFirm + startIndexesByFirm.length - 1;
   }
 
   int getStartIndex(int firm) {
-    return startIndexesByFirm[firm];
+    return startIndexesByFirm[firm - firstFirm];
   }
 
   int getPositionCount(int firm) {
-    return startIndexesByFirm[firm + 1] - startIndexesByFirm[firm];
+    return getStartIndex(firm + 1) - getStartIndex(firm);
   }
 
   int getInstrumentId(int index) {

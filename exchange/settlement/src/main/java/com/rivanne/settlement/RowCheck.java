@@ -24,6 +24,7 @@ public final class RowCheck {
   private final List<byte[]> unpackedChunks = new ArrayList<>();
   private final RowSums sums = new RowSums();
   private final MessageDigest rowsHash = Sha256.createDigest();
+  private int hashedChunkCount;
   private @Nullable String encodingError;
 
   int getChunkCount() {
@@ -50,9 +51,27 @@ public final class RowCheck {
         throw new MalformedDataException("it has no rows");
       }
       unpackedChunks.add(rows);
-      rowsHash.update(rows);
     } catch (MalformedDataException exception) {
       encodingError = "chunk " + (chunks.size() - 1) + " is malformed: " + exception.getMessage();
+    }
+  }
+
+  /** Adds the chunks of {@code later}, without unpacking them again. */
+  public void appendCheck(RowCheck later) {
+    try {
+      sums.addSums(later.sums);
+    } catch (MalformedDataException exception) {
+      encodingError = "chunk " + chunks.size() + " is malformed: " + exception.getMessage();
+    }
+    encodingError = later.encodingError != null ? later.encodingError : encodingError;
+    chunks.addAll(later.chunks);
+    unpackedChunks.addAll(later.unpackedChunks);
+  }
+
+  /** Hashes the rows so far, which {@link #computeHash} would otherwise do all at once. */
+  public void hashRows() {
+    while (hashedChunkCount < unpackedChunks.size()) {
+      rowsHash.update(unpackedChunks.get(hashedChunkCount++));
     }
   }
 
@@ -78,6 +97,7 @@ public final class RowCheck {
 
   /** Returns the epoch's link in the hash chain. Call once, after the last chunk. */
   EpochHash computeHash(EpochHash previousHash, long epoch, List<FillRange> fillRanges) {
+    hashRows();
     ByteWriter input = new ByteWriter();
     previousHash.writeTo(input);
     input.writeLong(epoch);

@@ -11,6 +11,7 @@ final class RowSums {
 
   private final Int128Sums sumsByAsset = new Int128Sums();
   private long digest;
+  private int firstFirm;
   private int firm;
   private long firmWeight;
 
@@ -40,6 +41,19 @@ final class RowSums {
     }
   }
 
+  /** Adds the rows that {@code later} has summed. */
+  void addSums(RowSums later) {
+    if (later.firm == 0) {
+      return;
+    }
+    startFirm(later.firstFirm);
+    firm = later.firm;
+    digest += later.digest;
+    for (int index = 0; index < later.sumsByAsset.getCapacity(); index++) {
+      sumsByAsset.addValue(index, later.sumsByAsset.getHigh(index), later.sumsByAsset.getLow(index));
+    }
+  }
+
   /** Adds a row of the firm that has been started last. */
   void addChange(int asset, long change) {
     sumsByAsset.addValue(checkAsset(asset) - NetsReader.CASH, change);
@@ -50,6 +64,7 @@ final class RowSums {
     if (newFirm <= firm || newFirm > EpochStore.MAX_FIRM) {
       throw new MalformedDataException("firm " + newFirm + " cannot follow firm " + firm);
     }
+    firstFirm = firm == 0 ? newFirm : firstFirm;
     firm = newFirm;
     firmWeight = NetsDigest.getFirmWeight(newFirm);
   }

@@ -42,6 +42,7 @@ final class StagedEpoch {
   /** Returns the check, extended to all staged chunks. */
   RowCheck checkChunks() {
     chunks.subList(check.getChunkCount(), chunks.size()).forEach(check::addChunk);
+    check.hashRows();
     return check;
   }
 }

@@ -170,6 +170,14 @@ class LedgerTest {
   }
 
   @Test
+  void shouldRefuseAppendedChecksWhoseFirmsDescend() {
+    applyEntries(ledger, 1, List.of(sellerChunk, buyerChunk));
+    ledger.offerCheck(checkChunks(sellerChunk, buyerChunk));
+
+    assertThat(ledger.applyEntry(1, close)).contains("firm 1 cannot follow firm 2");
+  }
+
+  @Test
   void shouldChainHashToEarlierEpochs() {
     assertThat(computeSecondHash(2)).isEqualTo(computeSecondHash(2));
     assertThat(computeSecondHash(2)).isNotEqualTo(computeSecondHash(3));
@@ -199,7 +207,9 @@ class LedgerTest {
   private static RowCheck checkChunks(LedgerEntry... chunks) {
     RowCheck check = new RowCheck();
     for (LedgerEntry chunk : chunks) {
-      check.addChunk(((Chunk) chunk).rows().clone());
+      RowCheck chunkCheck = new RowCheck();
+ chunkCheck.addChunk(((Chunk) chunk).rows().clone());
+ check.appendCheck(chunkCheck);
     }
     return check;
   }

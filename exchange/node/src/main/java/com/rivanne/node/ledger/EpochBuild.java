@@ -1,49 +1,51 @@
 package com.rivanne.node.ledger;
 
+import com.rivanne.settlement.EpochAccumulator.Partition;
 import com.rivanne.settlement.LedgerEntry;
 import com.rivanne.settlement.RowCheck;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The chunks of one epoch while the leader packs and checks them, each on its own worker. The first
- * are replicated and checked while later ones are packed. Owned by the ledger's event loop, except
- * where noted.
+ * The chunks of one epoch while the leader's workers pack and then check its partitions. The first
+ * chunks are replicated while later ones are packed, and all are checked while they commit. Owned by
+ * the ledger's event loop, except where noted.
  */
 final class EpochBuild {
-  private static final int BATCH_CHUNK_COUNT = 16;
+  private static final int UNKNOWN_COUNT = -1;
 
   private final LedgerContext context;
   private final long epoch;
   private final Runnable onProgress;
+  // Shared by the workers, so that one without a CPU delays only the task that it has taken.
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  // The results that wait for an earlier partition, by index.
+  private final Map<Integer, List<byte[]>> earlyPayloads = new HashMap<>();
+  private final Map<Integer, RowCheck> earlyChecks = new HashMap<>();
   private final Queue<byte[]> payloads = new ArrayDeque<>();
-  // Used only by the netting worker.
-  private final List<byte[]> batch = new ArrayList<>();
-  // Used only by the check worker, until checked is set.
   private final RowCheck check = new RowCheck();
+  private int partitionCount = UNKNOWN_COUNT;
+  private int packedCount;
+  private int checkedCount;
   private int chunkCount;
-  private boolean packed;
-  private boolean checked;
 
-  /** Packs the chunks of an epoch on the netting worker, in order. */
-  @FunctionalInterface
-  interface ChunkSource {
-    void buildChunks(Consumer<byte[]> consumer);
-  }
-
-  /** {@code onProgress} runs on the loop after each batch of payloads, and after the check. */
+  /** {@code onProgress} runs on the loop after each result of a worker. */
   EpochBuild(LedgerContext context, long epoch, Runnable onProgress) {
     this.context = context;
     this.epoch = epoch;
     this.onProgress = onProgress;
   }
 
-  void startWorkers(ChunkSource source) {
-    context.nettingWorker().execute(() -> packChunks(source));
+  /** {@code partitions} runs on the netting worker, after the deltas that are queued there. */
+  void startWorkers(Supplier<List<Partition>> partitions) {
+    context.nettingWorker().execute(() -> buildPartitions(partitions.get()));
   }
 
   /** Removes the log entry of the next chunk, or returns null if none is ready. */
@@ -53,7 +55,7 @@ final class EpochBuild {
 
   /** Returns whether {@link #pollPayload} has returned every chunk. */
   boolean isDrained() {
-    return packed && payloads.isEmpty();
+    return packedCount == partitionCount && payloads.isEmpty();
   }
 
   int getChunkCount() {
@@ -62,32 +64,40 @@ final class EpochBuild {
 
   /** Returns the check of all chunks, or null while it runs. */
   @Nullable RowCheck findCheck() {
-    return checked ? check : null;
+    return checkedCount == partitionCount ? check : null;
   }
 
   /** Runs on the netting worker. */
-  private void packChunks(ChunkSource source) {
-    source.buildChunks(
-        chunk -> {
-          context.checkWorker().execute(() -> check.addChunk(chunk));
-          batch.add(new LedgerEntry.Chunk(epoch, chunk).toPayload());
-          if (batch.size() == BATCH_CHUNK_COUNT) {
-            submitBatch(/* isLast= */ false);
-          }
-        });
-    submitBatch(/* isLast= */ true);
-    context.checkWorker().execute(() -> reportProgress(() -> checked = true));
+  private void buildPartitions(List<Partition> partitions) {
+    reportProgress(() -> partitionCount = partitions.size());
+    for (int index = 0; index < partitions.size(); index++) {
+      int partitionIndex = index;
+      tasks.add(() -> packPartition(partitionIndex, partitions.get(partitionIndex)));
+    }
+    if (partitions.size() > 1) {
+      context.buildWorkers().forEach(worker -> worker.execute(this::runTasks));
+    }
+    runTasks();
   }
 
-  /** Runs on the netting worker. */
-  private void submitBatch(boolean isLast) {
-    List<byte[]> submitted = List.copyOf(batch);
-    batch.clear();
-    reportProgress(
+  /** Runs on a worker. */
+  private void runTasks() {
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      task.run();
+    }
+  }
+
+  /** Runs on a worker. */
+  private void packPartition(int index, Partition partition) {
+    List<byte[]> chunks = partition.buildChunks();
+    List<byte[]> entries =
+        chunks.stream().map(chunk -> new LedgerEntry.Chunk(epoch, chunk).toPayload()).toList();
+    reportProgress(() -> addPayloads(index, entries));
+    tasks.add(
         () -> {
-          payloads.addAll(submitted);
-          chunkCount += submitted.size();
-          packed = isLast;
+          RowCheck partitionCheck = new RowCheck();
+          chunks.forEach(partitionCheck::addChunk);
+          reportProgress(() -> addCheck(index, partitionCheck));
         });
   }
 
@@ -100,5 +110,21 @@ final class EpochBuild {
               change.run();
               onProgress.run();
             });
+  }
+
+  private void addPayloads(int index, List<byte[]> entries) {
+    chunkCount += entries.size();
+    earlyPayloads.put(index, entries);
+    while (earlyPayloads.containsKey(packedCount)) {
+      payloads.addAll(Objects.requireNonNull(earlyPayloads.remove(packedCount++)));
+    }
+  }
+
+  private void addCheck(int index, RowCheck partitionCheck) {
+    earlyChecks.put(index, partitionCheck);
+    while (earlyChecks.containsKey(checkedCount)) {
+      check.appendCheck(Objects.requireNonNull(earlyChecks.remove(checkedCount++)));
+      check.hashRows();
+    }
   }
 }

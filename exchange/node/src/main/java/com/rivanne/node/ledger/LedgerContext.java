@@ -13,13 +13,13 @@ import java.util.function.Supplier;
  * The parts of a ledger node that outlive its state machines and terms.
  *
  * @param nettingWorker folds deltas and builds chunks, so that the loop is free for Raft
- * @param checkWorker checks the leader's own chunks while they commit
+ * @param buildWorkers help the netting worker to pack and check the partitions of a large epoch
  * @param clock starts to sample the peers at its first use, which only a trading schedule needs
  */
 record LedgerContext(
     EventLoop loop,
     Executor nettingWorker,
-    Executor checkWorker,
+    List<Executor> buildWorkers,
     SettlementLinks links,
     GatewayProber gateways,
     LedgerConfig config,

@@ -18,6 +18,7 @@ import com.rivanne.transport.Host;
 import com.rivanne.transport.WorkerKind;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a ledger node does besides replication. Construct it on its event loop. */
@@ -27,6 +28,7 @@ public final class LedgerRole implements StateMachineFactory {
   // delay also covers the
   // skew of reconnects, and is affordable because trading continues for 10 s without settlement.
   private static final GroupPolicy GROUP_POLICY = new GroupPolicy(16, true, 2000);
+  private static final int BUILD_WORKER_COUNT = 2;
 
   private final LedgerContext context;
   private final NetsService netsService;
@@ -45,7 +47,7 @@ public final class LedgerRole implements StateMachineFactory {
         new LedgerContext(
             loop,
             nettingWorker,
-            host.createWorker(node.name() + "-check", WorkerKind.DEDICATED),
+            IntStream.range(0, BUILD_WORKER_COUNT).mapToObj(index -> host.createWorker(node.name() + "-build-" + index, WorkerKind.DEDICATED)).toList(),
             new SettlementLinks(loop, config),
             new GatewayProber(loop),
             ledgerConfig,

@@ -20,12 +20,13 @@ final class PendingEpoch {
   private final Map<Integer, DeltaFetch> fetchesByShard = new TreeMap<>();
   private long fillCount;
   private @Nullable EpochBuild build;
-  // Used only by the netting worker.
-  private final EpochAccumulator accumulator = new EpochAccumulator();
+  // Only workers call its methods.
+  private EpochAccumulator accumulator;
 
   PendingEpoch(LedgerContext context, long epoch) {
     this.context = context;
     this.epoch = epoch;
+    accumulator = new EpochAccumulator(context.config());
     shardCount = context.links().getShardCount();
   }
 
@@ -43,6 +44,7 @@ final class PendingEpoch {
     if (rangesByShard.putIfAbsent(range.shard(), range) == null) {
       fetchesByShard.put(range.shard(), new DeltaFetch(epoch, range));
       fillCount += range.fillCount();
+      discardBuild();
     }
   }
 
@@ -77,8 +79,8 @@ final class PendingEpoch {
     if (fetchesByShard.containsKey(shard)
         && source.hasDelta(epoch, Objects.requireNonNull(rangesByShard.get(shard)))) {
       fetchesByShard.remove(shard);
-      build = null;
-      context.nettingWorker().execute(() -> accumulator.addDelta(shard, nets));
+      EpochAccumulator target = accumulator;
+      context.nettingWorker().execute(() -> target.addDelta(shard, nets));
     }
   }
 
@@ -87,12 +89,22 @@ final class PendingEpoch {
     if (build == null) {
       build = new EpochBuild(context, epoch, onProgress);
       int chunkBytes = context.config().chunkBytes();
-      build.startWorkers(consumer -> accumulator.buildChunks(chunkBytes, shardCount, consumer));
+      EpochAccumulator source = accumulator;
+ build.startWorkers(() -> source.listPartitions(chunkBytes, shardCount));
     }
     return build;
   }
 
   @Nullable EpochBuild findBuild() {
     return build;
+  }
+
+  /** Workers may still read a build's accumulator, so all deltas are fetched into a new one. */
+  private void discardBuild() {
+    if (build != null) {
+      build = null;
+      accumulator = new EpochAccumulator(context.config());
+      rangesByShard.forEach((shard, range) -> fetchesByShard.put(shard, new DeltaFetch(epoch, range)));
+    }
   }
 }

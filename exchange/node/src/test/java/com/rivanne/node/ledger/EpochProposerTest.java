@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.replication.Replica;
+import com.rivanne.settlement.EpochAccumulator.Partition;
 import com.rivanne.settlement.LedgerConfig;
 import com.rivanne.settlement.LedgerEntry;
 import com.rivanne.testkit.Simulator;
@@ -29,7 +30,7 @@ class EpochProposerTest {
         new LedgerContext(
             loop,
             Runnable::run,
-            _ -> {},
+            List.of(),
             null,
             null,
             LedgerConfig.DEFAULT,
@@ -39,7 +40,7 @@ class EpochProposerTest {
     EpochProposer proposer = new EpochProposer(createLeader(), 0);
 
     EpochBuild build = new EpochBuild(context, 1, proposer::proposeEntries);
-    build.startWorkers(Collections.nCopies(300, new byte[16 << 10])::forEach);
+    build.startWorkers(() -> List.of(() -> Collections.nCopies(300, new byte[16 << 10])));
     proposer.closeThrough(1, List.of(), build);
     simulator.runFor(Duration.ofSeconds(1));
     assertThat(countProposedBytes()).isBetween(1, HANDOVER_BACKLOG_BYTES);
@@ -49,6 +50,34 @@ class EpochProposerTest {
     assertThat(countProposedBytes()).isGreaterThan(HANDOVER_BACKLOG_BYTES);
     assertThat(LedgerEntry.readFrom(new ByteReader(entries.getLast())))
         .isInstanceOf(LedgerEntry.Close.class);
+  }
+
+  @Test
+  void shouldProposePartitionsInOrderIfLaterOneIsPackedFirst() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = simulator.startClient(1).getEventLoop(0);
+    List<Runnable> buildTasks = new ArrayList<>();
+    var context =
+        new LedgerContext(
+            loop, Runnable::run, List.of(buildTasks::add), null, null, LedgerConfig.DEFAULT, List.of(), new UUID(0, 1), null);
+    EpochProposer proposer = new EpochProposer(createLeader(), 0);
+    EpochBuild build = new EpochBuild(context, 1, proposer::proposeEntries);
+    Partition slowPartition =
+        () -> {
+          buildTasks.getFirst().run();
+          return List.of(new byte[] {1});
+        };
+
+    proposer.closeThrough(1, List.of(), build);
+    build.startWorkers(() -> List.of(slowPartition, () -> List.of(new byte[] {2})));
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(entries)
+        .containsExactly(
+            new LedgerEntry.Chunk(1, new byte[] {1}).toPayload(),
+            new LedgerEntry.Chunk(1, new byte[] {2}).toPayload(),
+            new LedgerEntry.Close(0, 1, 2, List.of()).toPayload());
+    assertThat(build.findCheck()).isNotNull();
   }
 
   private int countProposedBytes() {
