@@ -18,15 +18,14 @@ public final class PackedNets {
 
   public static void writeNet(ByteWriter writer, long epoch, int firm, int asset, long change) {
     writer.writeVarLongPair(epoch, firm);
-    writer.writeVarInt(asset - NetChange.CASH);
-    writer.writeSignedVarLong(change);
+    writer.writeVarLongPair(asset - NetChange.CASH, (change << 1) ^ (change >> (Long.SIZE - 1)));
   }
 
   public static NetChange readNet(ByteReader reader, NetChange net) {
     long epoch = reader.readVarLongPair();
     int firm = ByteReader.toInt(reader.getSecondValue());
-    int asset = reader.readVarInt() + NetChange.CASH;
-    long change = reader.readSignedVarLong();
+    int asset = ByteReader.toInt(reader.readVarLongPair()) + NetChange.CASH;
+    long change = (reader.getSecondValue() >>> 1) ^ -(reader.getSecondValue() & 1);
     net.setFields(epoch, firm, asset, change >> (Long.SIZE - 1), change);
     return net;
   }

@@ -69,6 +69,12 @@ public final class NetsReader {
     return true;
   }
 
+  /** Moves back to the start of the current firm. */
+  public void rewindFirm() {
+    int endOffset = reader.getPosition() + reader.getRemaining();
+    wrap(reader.getArray(), groupOffset, endOffset - groupOffset).nextFirm();
+  }
+
   /** Moves to the current firm's next row. */
   public boolean nextRow() {
     if (cashPending) {
@@ -78,8 +84,14 @@ public final class NetsReader {
     if (reader.getPosition() >= groupEndOffset) {
       return false;
     }
-    asset = reader.readVarInt();
-    readChange();
+    if (hasShortVarints(2)) {
+      asset = ByteReader.toInt(reader.readVarLongPair());
+      changeLow = (reader.getSecondValue() >>> 1) ^ -(reader.getSecondValue() & 1);
+      changeHigh = Int128.extendSign(changeLow);
+    } else {
+      asset = reader.readVarInt();
+      readChange();
+    }
     return true;
   }
 
@@ -122,7 +134,7 @@ public final class NetsReader {
   }
 
   private void readChange() {
-    if (hasShortVarint()) {
+    if (hasShortVarints(1)) {
       changeLow = reader.readSignedVarLong();
       changeHigh = changeLow >> (Long.SIZE - 1);
     } else {
@@ -130,11 +142,11 @@ public final class NetsReader {
     }
   }
 
-  /** Returns whether the next varint is known to end within eight bytes. */
-  private boolean hasShortVarint() {
+  /** Returns whether the next {@code count} varints are known to end within eight bytes. */
+  private boolean hasShortVarints(int count) {
     byte[] bytes = reader.getArray();
     return reader.getPosition() <= bytes.length - Long.BYTES
-        && (~LittleEndian.getLong(bytes, reader.getPosition()) & CONTINUATION_FLAGS) != 0;
+        && Long.bitCount(~LittleEndian.getLong(bytes, reader.getPosition()) & CONTINUATION_FLAGS) >= count;
   }
 
   private void readWideChange() {

@@ -16,7 +16,6 @@ final class NetsCursor {
   private long announcedEpoch;
   private long lastRowEpoch;
   private boolean receivingPage;
-  private boolean receivingFirm;
 
   NetsCursor(Subscription subscription, long settledEpoch, long filterVersion) {
     this.subscription = subscription;
@@ -45,32 +44,30 @@ final class NetsCursor {
     receivingPage = position.compareTo(from) >= 0 && position.compareTo(next) < 0;
   }
 
-  /** Starts a firm's rows of one epoch, which are sent all or not at all. */
-  void beginFirm(long epoch, int firm, boolean metered) {
-    receivingFirm =
-        receivingPage
-            && (epoch > position.epoch() || (epoch == position.epoch() && firm >= position.firm()));
-    if (!receivingFirm) {
-      return;
+  /**
+   * Offers the rows of the firm at whose start {@code rows} stands, which are sent all or not at all.
+   * Returns the number that it has sent.
+   */
+  int offerFirm(long epoch, NetsReader rows, boolean metered) {
+    int firm = rows.getFirm();
+    if (!receivingPage
+        || epoch < position.epoch()
+        || (epoch == position.epoch() && firm < position.firm())) {
+      return 0;
     }
     Session session = subscription.getSession();
     if (session.checkNetsCongestion() || (metered && !session.chargeReports(0))) {
       position = new NetsPosition(epoch, firm);
       receivingPage = false;
-      receivingFirm = false;
-    } else {
-      announceEpoch(epoch - 1);
-      lastRowEpoch = epoch;
+      return 0;
     }
-  }
-
-  void offerRow(long epoch, NetsReader rows, boolean metered) {
-    if (receivingFirm) {
-      if (metered) {
-        subscription.getSession().chargeReports(1);
-      }
-      subscription.getSession().sendNet(epoch, rows);
+    announceEpoch(epoch - 1);
+    lastRowEpoch = epoch;
+    int rowCount = session.sendNets(epoch, rows);
+    if (metered) {
+      session.chargeReports(rowCount);
     }
+    return rowCount;
   }
 
   /**

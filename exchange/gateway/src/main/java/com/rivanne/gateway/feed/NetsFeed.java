@@ -43,8 +43,8 @@ final class NetsFeed {
   // The head advances by one page in each round trip, which must hold all that settled meanwhile.
   private static final int HEAD_PAGE_FACTOR = 16;
 
-  // With the default page size, a part holds about 3,000 rows. Each part also visits every cursor.
-  private static final int PARTS_PER_PAGE = 4;
+  // With the default page size, a part holds about 7,000 rows. Each part also visits every cursor.
+  private static final int PARTS_PER_PAGE = 2;
   private static final int MIN_PART_BYTES_PER_CURSOR = 16;
 
   // Bounds the mean number of socket writes per epoch to sessions that had no part in it.
@@ -267,15 +267,17 @@ final class NetsFeed {
     while (rows.nextFirm()) {
       NetsCursor[] subscribers = cursorsByFirm.getSubscribers(rows.getFirm());
       boolean metered = subscribers.length > CredentialLimits.MAX_UNMETERED_SUBSCRIBERS;
+      int firmRowCount = 0;
       for (NetsCursor cursor : subscribers) {
-        cursor.beginFirm(part.epoch(), rows.getFirm(), metered);
-      }
-      while (rows.nextRow()) {
-        for (NetsCursor cursor : subscribers) {
-          cursor.offerRow(part.epoch(), rows, metered);
+        if (firmRowCount > 0) {
+          rows.rewindFirm();
         }
+        firmRowCount = Math.max(firmRowCount, cursor.offerFirm(part.epoch(), rows, metered));
+      }
+      while (firmRowCount == 0 && rows.nextRow()) {
         rowCount++;
       }
+      rowCount += firmRowCount;
     }
     return rowCount;
   }

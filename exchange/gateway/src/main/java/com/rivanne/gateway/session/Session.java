@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One client connection: its identity, its share of the limits and its output. Loop-owned. */
 public final class Session {
+  private static final int MAX_NETS_PER_EXTENSION = 32;
   private static final long DRAIN_POLL_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MIN_THROTTLE_NS = TimeUnit.MILLISECONDS.toNanos(1);
   // Longer than any request or query of this protocol version.
@@ -435,21 +436,26 @@ public final class Session {
     connection.endLowPriorityFrame();
   }
 
-  /** Sends the row at which {@code rows} stands. */
-  public void sendNet(long epoch, NetsReader rows) {
-    long high = rows.getChangeHigh();
-    long low = rows.getChangeLow();
-    if (acceptsPacked && PackedNets.canPack(high, low)) {
-      PackedNets.writeNet(
-          beginOrExtendFrame(PackedNets.MESSAGE_HEADER),
-          epoch,
-          rows.getFirm(),
-          rows.getAsset(),
-          low);
-    } else {
-      encoder.writeNet(beginFrame(), epoch, rows.getFirm(), rows.getAsset(), high, low);
+  /** Sends the rows of the firm at whose start {@code rows} stands, and returns their number. */
+  public int sendNets(long epoch, NetsReader rows) {
+    int rowCount = 0;
+    boolean hasRow = rows.nextRow();
+    while (hasRow) {
+      if (canPackNet(rows)) {
+        ByteWriter frame = beginOrExtendFrame(PackedNets.MESSAGE_HEADER);
+        do {
+          PackedNets.writeNet(frame, epoch, rows.getFirm(), rows.getAsset(), rows.getChangeLow());
+          hasRow = rows.nextRow();
+        } while (++rowCount % MAX_NETS_PER_EXTENSION != 0 && hasRow && canPackNet(rows));
+      } else {
+        encoder.writeNet(
+            beginFrame(), epoch, rows.getFirm(), rows.getAsset(), rows.getChangeHigh(), rows.getChangeLow());
+        hasRow = rows.nextRow();
+        rowCount++;
+      }
+      connection.endLowPriorityFrame();
     }
-    connection.endLowPriorityFrame();
+    return rowCount;
   }
 
   public void sendEpochSettled(long epoch) {
@@ -514,6 +520,10 @@ public final class Session {
       messageCount += reportCount;
       highestReportEpoch = Math.max(highestReportEpoch, buffers.getHighestReportEpoch());
     }
+  }
+
+  private boolean canPackNet(NetsReader rows) {
+    return acceptsPacked && PackedNets.canPack(rows.getChangeHigh(), rows.getChangeLow());
   }
 
   private ByteWriter beginFrame() {
