@@ -33,7 +33,9 @@ final class DeltaPositions {
     }
   }
 
-  /** Copies each position of the buckets to its firm's index in {@code target}, and advances that. */
+  /**
+   * Copies each position of the buckets to its firm's index in {@code target}, and advances that.
+   */
   void scatterPositions(
       int startBucket, int endBucket, int[] targetIndexes, int firmOffset, long[] target) {
     int endIndex = getStartIndex(endBucket);

@@ -4,7 +4,9 @@ import com.rivanne.cluster.ledger.Int128;
 import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.codec.ByteWriter;
 
-/** The changes of a range of firms in arrays, ordered by firm. Ranges of firms exclude their end. */
+/**
+ * The changes of a range of firms in arrays, ordered by firm. Ranges of firms exclude their end.
+ */
 final class FirmRows {
   private static final int INSTRUMENT_BITS = 16;
 
@@ -20,7 +22,7 @@ final class FirmRows {
    * @param startIndexesByFirm starts at {@code firstFirm}, and ends with the number of positions
    */
   FirmRows(Int128Sums cashByFirm, long[] positions, int firstFirm, int[] startIndexesByFirm) {
- this.firstFirm = firstFirm;
+    this.firstFirm = firstFirm;
     this.cashByFirm = cashByFirm;
     this.positions = positions;
     this.startIndexesByFirm = startIndexesByFirm;
@@ -31,8 +33,8 @@ final class FirmRows {
   }
 
   int getStartFirm() {
- return firstFirm;
-}
+    return firstFirm;
+  }
 
   int getEndFirm() {
     return firstFirm + startIndexesByFirm.length - 1;

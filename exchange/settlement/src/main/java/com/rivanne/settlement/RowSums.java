@@ -50,7 +50,8 @@ final class RowSums {
     firm = later.firm;
     digest += later.digest;
     for (int index = 0; index < later.sumsByAsset.getCapacity(); index++) {
-      sumsByAsset.addValue(index, later.sumsByAsset.getHigh(index), later.sumsByAsset.getLow(index));
+      sumsByAsset.addValue(
+          index, later.sumsByAsset.getHigh(index), later.sumsByAsset.getLow(index));
     }
   }
 

@@ -208,8 +208,8 @@ class LedgerTest {
     RowCheck check = new RowCheck();
     for (LedgerEntry chunk : chunks) {
       RowCheck chunkCheck = new RowCheck();
- chunkCheck.addChunk(((Chunk) chunk).rows().clone());
- check.appendCheck(chunkCheck);
+      chunkCheck.addChunk(((Chunk) chunk).rows().clone());
+      check.appendCheck(chunkCheck);
     }
     return check;
   }

@@ -146,7 +146,8 @@ public final class NetsReader {
   private boolean hasShortVarints(int count) {
     byte[] bytes = reader.getArray();
     return reader.getPosition() <= bytes.length - Long.BYTES
-        && Long.bitCount(~LittleEndian.getLong(bytes, reader.getPosition()) & CONTINUATION_FLAGS) >= count;
+        && Long.bitCount(~LittleEndian.getLong(bytes, reader.getPosition()) & CONTINUATION_FLAGS)
+            >= count;
   }
 
   private void readWideChange() {

@@ -45,8 +45,8 @@ final class NetsCursor {
   }
 
   /**
-   * Offers the rows of the firm at whose start {@code rows} stands, which are sent all or not at all.
-   * Returns the number that it has sent.
+   * Offers the rows of the firm at whose start {@code rows} stands, which are sent all or not at
+   * all. Returns the number that it has sent.
    */
   int offerFirm(long epoch, NetsReader rows, boolean metered) {
     int firm = rows.getFirm();

@@ -449,7 +449,12 @@ public final class Session {
         } while (++rowCount % MAX_NETS_PER_EXTENSION != 0 && hasRow && canPackNet(rows));
       } else {
         encoder.writeNet(
-            beginFrame(), epoch, rows.getFirm(), rows.getAsset(), rows.getChangeHigh(), rows.getChangeLow());
+            beginFrame(),
+            epoch,
+            rows.getFirm(),
+            rows.getAsset(),
+            rows.getChangeHigh(),
+            rows.getChangeLow());
         hasRow = rows.nextRow();
         rowCount++;
       }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The chunks of one epoch while the leader's workers pack and then check its partitions. The first
- * chunks are replicated while later ones are packed, and all are checked while they commit. Owned by
- * the ledger's event loop, except where noted.
+ * chunks are replicated while later ones are packed, and all are checked while they commit. Owned
+ * by the ledger's event loop, except where noted.
  */
 final class EpochBuild {
   private static final int UNKNOWN_COUNT = -1;

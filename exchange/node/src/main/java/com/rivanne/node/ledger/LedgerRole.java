@@ -47,7 +47,11 @@ public final class LedgerRole implements StateMachineFactory {
         new LedgerContext(
             loop,
             nettingWorker,
-            IntStream.range(0, BUILD_WORKER_COUNT).mapToObj(index -> host.createWorker(node.name() + "-build-" + index, WorkerKind.DEDICATED)).toList(),
+            IntStream.range(0, BUILD_WORKER_COUNT)
+                .mapToObj(
+                    index ->
+                        host.createWorker(node.name() + "-build-" + index, WorkerKind.DEDICATED))
+                .toList(),
             new SettlementLinks(loop, config),
             new GatewayProber(loop),
             ledgerConfig,

@@ -90,7 +90,7 @@ final class PendingEpoch {
       build = new EpochBuild(context, epoch, onProgress);
       int chunkBytes = context.config().chunkBytes();
       EpochAccumulator source = accumulator;
- build.startWorkers(() -> source.listPartitions(chunkBytes, shardCount));
+      build.startWorkers(() -> source.listPartitions(chunkBytes, shardCount));
     }
     return build;
   }
@@ -104,7 +104,8 @@ final class PendingEpoch {
     if (build != null) {
       build = null;
       accumulator = new EpochAccumulator(context.config());
-      rangesByShard.forEach((shard, range) -> fetchesByShard.put(shard, new DeltaFetch(epoch, range)));
+      rangesByShard.forEach(
+          (shard, range) -> fetchesByShard.put(shard, new DeltaFetch(epoch, range)));
     }
   }
 }

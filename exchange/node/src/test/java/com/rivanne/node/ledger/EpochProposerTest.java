@@ -59,7 +59,15 @@ class EpochProposerTest {
     List<Runnable> buildTasks = new ArrayList<>();
     var context =
         new LedgerContext(
-            loop, Runnable::run, List.of(buildTasks::add), null, null, LedgerConfig.DEFAULT, List.of(), new UUID(0, 1), null);
+            loop,
+            Runnable::run,
+            List.of(buildTasks::add),
+            null,
+            null,
+            LedgerConfig.DEFAULT,
+            List.of(),
+            new UUID(0, 1),
+            null);
     EpochProposer proposer = new EpochProposer(createLeader(), 0);
     EpochBuild build = new EpochBuild(context, 1, proposer::proposeEntries);
     Partition slowPartition =

@@ -93,8 +93,7 @@ public record Machine(int coreCount, long memoryBytes) {
     options.add("-Xms" + getInitialHeapMib(node, localNodes, cluster.getShardCount()) + "m");
     options.addAll(getCollectorOptions(node));
     options.add("-XX:ActiveProcessorCount=" + processorCount);
-    // A ledger node has no warm-up, and few of its methods are hot.
-    if (coreCount < localNodes.size() || node.role() == Role.LEDGER) {
+    if (coreCount < localNodes.size()) {
       options.addAll(DELAYED_OPTIMIZATION_OPTIONS);
     }
     return options;
