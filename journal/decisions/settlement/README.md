@@ -4,6 +4,7 @@
 - [Audit](audit.md)
 - [How deltas reach the ledger, and how the window reopens](delta-collection.md)
 - [The ledger's layout, and statements](ledger-layout.md)
+- [The ledger leader's pipeline](leader-pipeline.md)
 - [Where scaling stops](ledger-scaling.md)
 - [Where and how fills are netted](netting.md)
 - [Packed rows, and the time from a cut to the gateways](packed-rows.md)

@@ -81,3 +81,5 @@ does not touch: 82 to 108 ms against 129 to 640, at the 98th percentile.
 The target of 150 ms needs 45 ms from the cut at the p99, and the median is 77. The tail starts with the slowest shard's
 seal. After it come 10 ms of building on one thread, 20 to 35 ms to commit and check, and 10 ms of delivery. The next steps are to
 build ranges of firms in parallel, and to check a chunk when it arrives and not once it commits.
+
+[A later entry](leader-pipeline.md) takes those steps, and finds that the variant does gain on a quiet host.
