@@ -3,6 +3,7 @@ package com.rivanne.cli.load;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.rivanne.cli.common.AuctionOperator;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cli.common.SecondsConverter;
@@ -160,7 +161,8 @@ public final class LoadCommand extends ClusterCommand {
 
   private LoadReport runWithAuctions(LoadRunner runner, Workload workload, LoadOptions options)
       throws IOException {
-    try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+    try (OperatorConnection connection =
+        OperatorConnection.openWithListing(getClusterDirectory(), AUCTION_TIMEOUT)) {
       var auctions =
           new AuctionOperator(connection.getSession(), AUCTION_TIMEOUT, getErr()::println);
       return runWorkload(runner.withAuctions(auctions), workload, options);

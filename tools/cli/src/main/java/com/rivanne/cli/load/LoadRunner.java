@@ -1,5 +1,6 @@
 package com.rivanne.cli.load;
 
+import com.rivanne.cli.common.AuctionOperator;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.console.CommandException;

@@ -62,7 +62,7 @@ final class LoadWarmUp {
       var gateway =
           new Endpoint.ClientPort(address.getHostString(), host.getClientAddress().getPort());
       var credential = new ClientCredential(List.of(gateway), operator.authority(), "warm-up");
-      new StallingLoad(credential, List.of(loop), () -> {}, failure)
+      new StallingLoad(credential, List.of(loop), () -> {}, null, failure)
           .runWorkload(shortenWorkload(workload), MAX_DURATION);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -1,5 +1,6 @@
 package com.rivanne.cli.warmup;
 
+import com.rivanne.cli.common.AuctionOperator;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.cluster.Role;
 import com.rivanne.load.LoadReport;
@@ -27,6 +28,7 @@ public final class NodeWarmUp implements WarmUp {
   // shutdown, and survives the end of the warm-up.
   private static final List<Duration> ROUND_DURATIONS =
       List.of(Duration.ofSeconds(4), Duration.ofSeconds(10));
+  private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(15);
   private static final int WORKLOAD_REPEAT_COUNT = 10;
 
   private final boolean sharedLinks;
@@ -53,7 +55,9 @@ public final class NodeWarmUp implements WarmUp {
     try (var cluster =
         new PrivateCluster(directory, role, sharedLinks, failure::completeExceptionally)) {
       ClientCredential credential = cluster.startNodes();
-      return new StallingLoad(credential, cluster.listEventLoops(), cluster::moveShards, failure)
+      var auctions = new AuctionOperator(cluster.connectOperator(), OPERATOR_TIMEOUT, _ -> {});
+      return new StallingLoad(
+              credential, cluster.listEventLoops(), cluster::moveShards, auctions, failure)
           .runWorkload(workload, duration);
     }
   }

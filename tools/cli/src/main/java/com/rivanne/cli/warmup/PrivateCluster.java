@@ -16,13 +16,16 @@ import com.rivanne.deployment.planning.ShardPlacement;
 import com.rivanne.deployment.security.CertificateAuthority;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
+import com.rivanne.operator.OperatorSession;
 import com.rivanne.replication.host.NodeReplicas;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.netty.HostSettings;
+import com.rivanne.transport.netty.NettyEventLoops;
 import com.rivanne.transport.netty.NettyHost;
+import com.rivanne.transport.netty.NodeCredential;
 import com.rivanne.transport.netty.NodeResolver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,6 +40,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small cluster inside this process, made of the production classes. It listens on loopback ports
@@ -58,6 +62,7 @@ final class PrivateCluster implements NodeResolver, AutoCloseable {
   private final String token = CredentialFiles.generateToken();
   private final List<NettyHost> hosts = new CopyOnWriteArrayList<>();
   private final List<NodeReplicas> matchingNodes = new ArrayList<>();
+  private @Nullable NettyEventLoops operatorLoops;
 
   /** Nodes of {@code role} get several event loops, so that work moves between them. */
   PrivateCluster(Path root, Role role, boolean sharedLinks, Consumer<Throwable> failureHandler) {
@@ -109,6 +114,14 @@ final class PrivateCluster implements NodeResolver, AutoCloseable {
         token);
   }
 
+  /** Call once, after {@link #startNodes}. */
+  OperatorSession connectOperator() throws IOException {
+    NodeCredential credential =
+        new CertificateFiles(directory).readCredential(NodeCredential.OPERATOR_NAME);
+    operatorLoops = NettyEventLoops.createForOperator(credential, this, failureHandler);
+    return new OperatorSession(config, operatorLoops.getEventLoops().getFirst());
+  }
+
   /** Moves one shard to a random event loop and another's leader, as the load balancer does. */
   void moveShards() {
     int movedShard = random.nextInt(SHARD_COUNT);
@@ -142,6 +155,9 @@ final class PrivateCluster implements NodeResolver, AutoCloseable {
 
   @Override
   public void close() {
+    if (operatorLoops != null) {
+      operatorLoops.close();
+    }
     hosts.forEach(NettyHost::close);
   }
 

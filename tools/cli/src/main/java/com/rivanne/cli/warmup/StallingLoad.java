@@ -1,22 +1,27 @@
 package com.rivanne.cli.warmup;
 
+import com.rivanne.cli.common.AuctionOperator;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.load.ClusterAccess;
 import com.rivanne.load.LoadOptions;
+import com.rivanne.load.LoadProgress;
 import com.rivanne.load.LoadReport;
 import com.rivanne.load.LoadRun;
+import com.rivanne.load.RunObserver;
 import com.rivanne.load.workload.Workload;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.netty.NettyEventLoops;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The load of a warm-up. It stalls its own event loop and those of the venue, which causes the
@@ -34,22 +39,26 @@ public final class StallingLoad {
   private final ClientCredential credential;
   private final List<EventLoop> venueLoops;
   private final Runnable stepListener;
+  private final @Nullable AuctionOperator auctions;
   private final CompletableFuture<LoadReport> failure;
 
   /**
    * Creates a load that can run once.
    *
    * @param stepListener runs ten times a second
+   * @param auctions null if the workload has no opening auction
    * @param failure ends the run when it completes exceptionally
    */
   public StallingLoad(
       ClientCredential credential,
       List<EventLoop> venueLoops,
       Runnable stepListener,
+      @Nullable AuctionOperator auctions,
       CompletableFuture<LoadReport> failure) {
     this.credential = credential;
     this.venueLoops = venueLoops;
     this.stepListener = stepListener;
+    this.auctions = auctions;
     this.failure = failure;
   }
 
@@ -65,7 +74,8 @@ public final class StallingLoad {
               workload,
               LoadOptions.DEFAULT.withConnectionCount(CONNECTION_COUNT));
       CompletableFuture<LoadReport> report =
-          run.start(loadLoops.getEventLoops(), _ -> {}).applyToEither(failure, Function.identity());
+          run.start(loadLoops.getEventLoops(), new Observer())
+              .applyToEither(failure, Function.identity());
       EventLoop loadLoop = loadLoops.getEventLoops().getFirst();
       // One polling loop suffices to profile that code.
       loadLoop.execute(loadLoop::reserveCpu);
@@ -88,5 +98,20 @@ public final class StallingLoad {
         isLong ? step / STEPS_PER_LONG_STALL % loops.size() : random.nextInt(loops.size());
     long stallNs = (isLong ? LONG_STALL : SHORT_STALL).toNanos();
     loops.get(loopIndex).execute(() -> LockSupport.parkNanos(stallNs));
+  }
+
+  private final class Observer implements RunObserver {
+    @Override
+    public void onProgress(LoadProgress progress) {}
+
+    @Override
+    public CompletableFuture<?> startAuctions(List<Integer> instrumentIds) {
+      return Objects.requireNonNull(auctions).startAuctions(instrumentIds);
+    }
+
+    @Override
+    public CompletableFuture<?> endAuctions(List<Integer> instrumentIds) {
+      return Objects.requireNonNull(auctions).endAuctions(instrumentIds);
+    }
   }
 }

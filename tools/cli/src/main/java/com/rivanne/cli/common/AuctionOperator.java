@@ -1,4 +1,4 @@
-package com.rivanne.cli.load;
+package com.rivanne.cli.common;
 
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
@@ -13,20 +13,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Starts and ends a workload's opening auctions, as {@code rivanne auction} does. Thread-safe. */
-final class AuctionOperator {
+public final class AuctionOperator {
   private final VenueControls venue;
   private final Duration timeout;
   private final Consumer<String> progressListener;
 
-  /** Blocks while it reads the listing. */
-  AuctionOperator(OperatorSession session, Duration timeout, Consumer<String> progressListener) {
+  /** {@code session} must know every instrument of the workload. */
+  public AuctionOperator(
+      OperatorSession session, Duration timeout, Consumer<String> progressListener) {
     venue = new VenueControls(session, timeout);
     this.timeout = timeout;
     this.progressListener = progressListener;
-    venue.refreshListing(Duration.ZERO).join();
   }
 
-  CompletableFuture<?> startAuctions(List<Integer> instrumentIds) {
+  public CompletableFuture<?> startAuctions(List<Integer> instrumentIds) {
     return venue
         .changeInstruments(
             listInstruments(instrumentIds),
@@ -36,7 +36,7 @@ final class AuctionOperator {
                 answers.requireAll("end the others' auctions with 'rivanne auction end --all'"));
   }
 
-  CompletableFuture<?> endAuctions(List<Integer> instrumentIds) {
+  public CompletableFuture<?> endAuctions(List<Integer> instrumentIds) {
     progressListener.accept(
         "Ending the opening auctions of " + instrumentIds.size() + " instruments");
     return venue
