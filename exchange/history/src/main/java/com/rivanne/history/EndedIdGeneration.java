@@ -27,6 +27,8 @@ final class EndedIdGeneration {
   private static final int WORDS_PER_BUCKET = 4;
   private static final int LINKING_GROUP_SIZE = 64;
   private static final int SCANS_PER_LINKING = 8;
+  // With lookups this frequent, new keys would be linked anyway, so scanning them first is wasted.
+  private static final int MAX_WORDS_PER_FREQUENT_LOOKUP = 128;
 
   private final MemoryKeyHasher hasher;
   private final long[] words;
@@ -37,7 +39,12 @@ final class EndedIdGeneration {
   private int linkedWordCount;
   // Since the last linking.
   private long scannedWordCount;
+  private long lookupCount;
   private long startTimeUs;
+
+  // Only written, so that the compiler cannot remove the loads that preload.
+  @SuppressWarnings("UnusedVariable")
+  private int loadSink;
 
   /** {@code capacity} is a number of words, and a power of two. */
   EndedIdGeneration(MemoryKeyHasher hasher, int capacity) {
@@ -71,6 +78,7 @@ final class EndedIdGeneration {
     wordCount = 0;
     linkedWordCount = 0;
     scannedWordCount = 0;
+    lookupCount = 0;
     startTimeUs = timeUs;
   }
 
@@ -94,10 +102,48 @@ final class EndedIdGeneration {
 
   /** Returns whether the key at the start of {@code key}, which has {@code hash}, was added. */
   boolean containsKey(long[] key, long hash) {
-    if (scannedWordCount > (long) SCANS_PER_LINKING * (wordCount - linkedWordCount)) {
+    if (wordCount > linkedWordCount && isLinkingDue()) {
       linkNewKeys();
     }
+    lookupCount++;
     return containsLinkedKey(key, hash) || containsUnlinkedKey(key);
+  }
+
+  /**
+   * Reads the chains of {@code hashCount} hashes into the CPU cache, one step of each at a time so
+   * that the misses overlap. Overwrites as many elements of {@code links}.
+   */
+  void preloadChains(long[] hashes, int hashCount, int[] links) {
+    if (linkedWordCount == 0) {
+      return;
+    }
+    for (int index = 0; index < hashCount; index++) {
+      links[index] = buckets[getBucketIndex(hashes[index])];
+    }
+    int linkCount = 0;
+    for (int index = 0; index < hashCount; index++) {
+      int bucket = links[index];
+      links[linkCount] = bucket & LINK_MASK;
+      linkCount += Integer.bitCount(bucket & getFilterBit(hashes[index]));
+    }
+    while (linkCount > 0) {
+      for (int index = 0; index < linkCount; index++) {
+        links[index] = (int) words[links[index] - 1] & LINK_MASK;
+      }
+      int nextCount = 0;
+      for (int index = 0; index < linkCount; index++) {
+        int link = links[index];
+        links[nextCount] = link;
+        nextCount += Integer.signum(link);
+      }
+      linkCount = nextCount;
+    }
+  }
+
+  private boolean isLinkingDue() {
+    int newWordCount = wordCount - linkedWordCount;
+    return scannedWordCount > (long) SCANS_PER_LINKING * newWordCount
+        || (linkedWordCount > 0 && lookupCount * MAX_WORDS_PER_FREQUENT_LOOKUP > newWordCount);
   }
 
   private boolean containsLinkedKey(long[] key, long hash) {
@@ -137,6 +183,11 @@ final class EndedIdGeneration {
         group[keyCount] = (hashKey(hasher, words, offset) << LINK_BITS) | (offset + 1);
         offset += 1 + getIdWordCount(words[offset]);
       }
+      int sum = 0;
+      for (int index = 0; index < keyCount; index++) {
+        sum += buckets[getBucketIndex(group[index] >>> LINK_BITS)];
+      }
+      loadSink = sum;
       for (int index = 0; index < keyCount; index++) {
         long hash = group[index] >>> LINK_BITS;
         int link = (int) group[index] & LINK_MASK;
@@ -147,6 +198,7 @@ final class EndedIdGeneration {
       linkedWordCount = offset;
     }
     scannedWordCount = 0;
+    lookupCount = 0;
   }
 
   private int getBucketIndex(long hash) {

@@ -202,7 +202,7 @@ public final class EventRecorder {
       duplicates.addUsedUpId(request);
     }
     if (request.getAction() == Action.NEW) {
-      addEndedId(request.getClientOrderId());
+      addEndedOrder(request);
     }
     publishEvent();
   }
@@ -229,7 +229,9 @@ public final class EventRecorder {
       long filledQuantity,
       long remainingQuantity) {
     startRequest(EventType.CANCELLED, request);
-    addEndedId(request.getOriginalClientOrderId());
+    addEndedId(
+        cause == CancelCause.REQUESTED ? EndedIds.EXPECTED_END : EndedIds.UNEXPECTED_END,
+        request.getOriginalClientOrderId());
     event.setCancelCause(cause);
     event.setOrder(
         OrderIds.getReportSequence(orderId), side, price, filledQuantity, remainingQuantity);
@@ -250,7 +252,7 @@ public final class EventRecorder {
   /** Records an accepted replace. Its fills and {@link #finishOrder} follow. */
   public void beginReplace(OrderRequest request, long orderId, Side side, long filledQuantity) {
     startRequest(EventType.REPLACED, request);
-    addEndedId(request.getOriginalClientOrderId());
+    addEndedId(EndedIds.EXPECTED_END, request.getOriginalClientOrderId());
     event.setEnteringOrder(OrderIds.getReportSequence(orderId), side, filledQuantity);
     orderInProgress = true;
     indexOrder(event.orderSequence);
@@ -294,7 +296,7 @@ public final class EventRecorder {
         buyerSequence,
         buyer.getRemainingQuantity() + trade.getQuantity());
     if (buyer.getRemainingQuantity() == 0) {
-      addEndedId(buyer.getClientOrderId());
+      addEndedId(EndedIds.UNEXPECTED_END, buyer.getClientOrderId());
     }
     addFill(trade.getSequence(), trade.getPrice(), trade.getQuantity(), trade.getSeller());
     publishEvent();
@@ -319,7 +321,7 @@ public final class EventRecorder {
     event.passiveRemainingQuantity = passive.getRemainingQuantity();
     if (passive.getRemainingQuantity() == 0) {
       duplicates.addEndedId(
-          passive.getFirm(), event.request.getInstrumentId(), passive.getClientOrderId());
+          EndedIds.UNEXPECTED_END, passive.getFirm(), event.request.getInstrumentId(), passive.getClientOrderId());
     }
   }
 
@@ -339,7 +341,7 @@ public final class EventRecorder {
     }
     if (cause != CancelCause.NONE || event.remainingQuantity == 0) {
       // Clients also cancel orders that could never rest.
-      addEndedId(event.request.getClientOrderId());
+      addEndedOrder(event.request);
     }
     orderInProgress = false;
   }
@@ -377,8 +379,13 @@ public final class EventRecorder {
     }
   }
 
-  private void addEndedId(ClientOrderId id) {
-    duplicates.addEndedId(event.request.getFirm(), event.request.getInstrumentId(), id);
+  private void addEndedOrder(OrderRequest request) {
+    // The count is 1 for UNEXPECTED_END, which saves an unpredictable branch.
+    addEndedId(request.countRestingTerms(), request.getClientOrderId());
+  }
+
+  private void addEndedId(int endKind, ClientOrderId id) {
+    duplicates.addEndedId(endKind, event.request.getFirm(), event.request.getInstrumentId(), id);
   }
 
   private void startEvent(EventType type) {
