@@ -29,7 +29,7 @@ final class DuplicateDetector {
   private final IdSearches searches;
   private final InstrumentIdBounds instrumentIdBounds;
   private final RecentResults recentResults;
-  private final EndedIds endedIds;
+  private final EndedIdCache endedIds;
 
   private final OrderRequest undatedRequest = new OrderRequest();
   private FirstUse foundUse = new FirstUse();
@@ -57,7 +57,7 @@ final class DuplicateDetector {
     this.instrumentIdBounds = new InstrumentIdBounds(keys);
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
     this.endedIds =
-        new EndedIds(
+        new EndedIdCache(
             getHasher(),
             searches.getCache().getEndedIdBudget(),
             Math.max(MIN_ENDED_ID_WORD_COUNT, 4 << config.layout().sequencesPerBlockLog2()));
@@ -128,11 +128,6 @@ final class DuplicateDetector {
         + endedIds.preloadEnd(requestCount);
   }
 
-  /** Reads what {@link #findOriginalUse} needs for the late cancels among the requests. */
-  void preloadEndedIds(OrderRequest[] requests, int requestCount) {
-    endedIds.preloadOriginalIds(requests, requestCount);
-  }
-
   /** Notes that an event in the open block uses the request's own ID. */
   void addOwnId(OrderRequest request) {
     ClientOrderId id = request.getClientOrderId();
@@ -141,7 +136,7 @@ final class DuplicateDetector {
     releaseSearches(request, id);
     // A client that does not wait for the rejection of a replace will name its ID next.
     if (endedIds.isEnabled() && request.getAction() == Action.REPLACE) {
-      endedIds.addId(EndedIds.UNEXPECTED_END, request.getFirm(), request.getInstrumentId(), id);
+      endedIds.addId(request.getFirm(), request.getInstrumentId(), id);
     }
   }
 
@@ -151,13 +146,13 @@ final class DuplicateDetector {
     instrumentIdBounds.addId(request, id);
     keys.addUsedUpId(request.getFirm(), request.getInstrumentId(), id);
     releaseSearches(request, id);
-    addEndedId(EndedIds.EXPECTED_END, request.getFirm(), request.getInstrumentId(), id);
+    addEndedId(request.getFirm(), request.getInstrumentId(), id);
   }
 
   /** Notes that a late cancel may name {@code id}, which must have been added. */
-  void addEndedId(int endKind, int firm, int instrumentId, ClientOrderId id) {
+  void addEndedId(int firm, int instrumentId, ClientOrderId id) {
     if (endedIds.isEnabled()) {
-      endedIds.addId(endKind, firm, instrumentId, id);
+      endedIds.addId(firm, instrumentId, id);
     }
   }
 

@@ -2,7 +2,6 @@ package com.rivanne.history;
 
 import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +23,6 @@ final class EndedIdCache {
   private static final long MAX_GENERATION_DURATION_US = 4 * MIN_GENERATION_DURATION_US;
   // A shard keeps these also if others have used up the budget.
   private static final int GUARANTEED_GENERATION_COUNT = 3;
-  private static final int MAX_REQUESTS_PER_PRELOADED_LOOKUP = 48;
   private static final int INSTRUMENT_BITS = 17;
   private static final int FIRM_BITS = 23;
 
@@ -38,10 +36,6 @@ final class EndedIdCache {
   private MemoryBudget budget;
   private long byteCount;
   private long timeUs;
-  // Of preloadOriginalIds.
-  private long[] preloadedHashes = {};
-  private int[] preloadedLinks = {};
-  private int lookupCountSincePreload;
 
   /** {@code minCapacity} is the number of words in the smallest generation, and a power of two. */
   EndedIdCache(MemoryKeyHasher hasher, MemoryBudget budget, int minCapacity) {
@@ -95,32 +89,6 @@ final class EndedIdCache {
         : CacheLines.preloadWords(current.getWords(), current.getEndOffset(), 2 * keyCount);
   }
 
-  /** Reads what {@link #containsId} needs for the requests' original IDs, if lookups are frequent. */
-  void preloadOriginalIds(OrderRequest[] requests, int requestCount) {
-    // A preload saves the misses of a late cancel, but costs a fraction of them for every cancel.
-    boolean isUseful = lookupCountSincePreload * MAX_REQUESTS_PER_PRELOADED_LOOKUP > requestCount;
-    lookupCountSincePreload = 0;
-    if (!isUseful) {
-      return;
-    }
-    if (preloadedHashes.length < requestCount) {
-      preloadedHashes = new long[requests.length];
-      preloadedLinks = new int[requests.length];
-    }
-    int hashCount = 0;
-    for (int index = 0; index < requestCount; index++) {
-      OrderRequest request = requests[index];
-      if (request.hasOriginalId()) {
-        preloadedHashes[hashCount++] =
-            encodeSoughtKey(
-                request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
-      }
-    }
-    for (int index = generations.size() - 1; index >= 0; index--) {
-      generations.get(index).preloadChains(preloadedHashes, hashCount, preloadedLinks);
-    }
-  }
-
   void addId(int firm, int instrumentId, ClientOrderId id) {
     EndedIdGeneration generation = current;
     if (generation == null || !canEncode(firm, instrumentId, id)) {
@@ -140,20 +108,14 @@ final class EndedIdCache {
     if (current == null || !canEncode(firm, instrumentId, id)) {
       return false;
     }
-    lookupCountSincePreload++;
-    long hash = encodeSoughtKey(firm, instrumentId, id);
+    encodeKey(firm, instrumentId, id, soughtKey, 0);
+    long hash = EndedIdGeneration.hashKey(hasher, soughtKey, 0);
     for (int index = generations.size() - 1; index >= 0; index--) {
       if (generations.get(index).containsKey(soughtKey, hash)) {
         return true;
       }
     }
     return false;
-  }
-
-  /** Sets {@link #soughtKey}, and returns its hash. */
-  private long encodeSoughtKey(int firm, int instrumentId, ClientOrderId id) {
-    encodeKey(firm, instrumentId, id, soughtKey, 0);
-    return EndedIdGeneration.hashKey(hasher, soughtKey, 0);
   }
 
   private void startGeneration(int capacity) {

@@ -6,8 +6,8 @@ import java.util.Arrays;
 /**
  * A fixed-size part of an {@link EndedIdCache}: keys in the order of their addition. A lookup scans
  * them from the end, which suffices while late cancels are rare and name orders that have just
- * ended. Once the scans have cost as much as an index would, the keys are chained by hash. Not
- * thread-safe.
+ * ended. Once the scans have cost as much as an index would, the keys are chained by hash, and
+ * while lookups stay frequent, later keys are chained without a scan. Not thread-safe.
  *
  * <p>A key is a header and then the words of its ID, which are never negative. The header holds the
  * sign bit, the firm, the instrument, the number of text words, and a link to the bucket's previous
@@ -109,37 +109,6 @@ final class EndedIdGeneration {
     return containsLinkedKey(key, hash) || containsUnlinkedKey(key);
   }
 
-  /**
-   * Reads the chains of {@code hashCount} hashes into the CPU cache, one step of each at a time so
-   * that the misses overlap. Overwrites as many elements of {@code links}.
-   */
-  void preloadChains(long[] hashes, int hashCount, int[] links) {
-    if (linkedWordCount == 0) {
-      return;
-    }
-    for (int index = 0; index < hashCount; index++) {
-      links[index] = buckets[getBucketIndex(hashes[index])];
-    }
-    int linkCount = 0;
-    for (int index = 0; index < hashCount; index++) {
-      int bucket = links[index];
-      links[linkCount] = bucket & LINK_MASK;
-      linkCount += Integer.bitCount(bucket & getFilterBit(hashes[index]));
-    }
-    while (linkCount > 0) {
-      for (int index = 0; index < linkCount; index++) {
-        links[index] = (int) words[links[index] - 1] & LINK_MASK;
-      }
-      int nextCount = 0;
-      for (int index = 0; index < linkCount; index++) {
-        int link = links[index];
-        links[nextCount] = link;
-        nextCount += Integer.signum(link);
-      }
-      linkCount = nextCount;
-    }
-  }
-
   private boolean isLinkingDue() {
     int newWordCount = wordCount - linkedWordCount;
     return scannedWordCount > (long) SCANS_PER_LINKING * newWordCount
@@ -176,7 +145,7 @@ final class EndedIdGeneration {
 
   private void linkNewKeys() {
     while (linkedWordCount < wordCount) {
-      // The second loop is short, so that its cache misses overlap.
+      // The second loop only loads, so that its cache misses overlap.
       int keyCount = 0;
       int offset = linkedWordCount;
       for (; offset < wordCount && keyCount < group.length; keyCount++) {

@@ -202,7 +202,7 @@ public final class EventRecorder {
       duplicates.addUsedUpId(request);
     }
     if (request.getAction() == Action.NEW) {
-      addEndedOrder(request);
+      addEndedId(request.getClientOrderId());
     }
     publishEvent();
   }
@@ -229,9 +229,7 @@ public final class EventRecorder {
       long filledQuantity,
       long remainingQuantity) {
     startRequest(EventType.CANCELLED, request);
-    addEndedId(
-        cause == CancelCause.REQUESTED ? EndedIds.EXPECTED_END : EndedIds.UNEXPECTED_END,
-        request.getOriginalClientOrderId());
+    addEndedId(request.getOriginalClientOrderId());
     event.setCancelCause(cause);
     event.setOrder(
         OrderIds.getReportSequence(orderId), side, price, filledQuantity, remainingQuantity);
@@ -252,7 +250,7 @@ public final class EventRecorder {
   /** Records an accepted replace. Its fills and {@link #finishOrder} follow. */
   public void beginReplace(OrderRequest request, long orderId, Side side, long filledQuantity) {
     startRequest(EventType.REPLACED, request);
-    addEndedId(EndedIds.EXPECTED_END, request.getOriginalClientOrderId());
+    addEndedId(request.getOriginalClientOrderId());
     event.setEnteringOrder(OrderIds.getReportSequence(orderId), side, filledQuantity);
     orderInProgress = true;
     indexOrder(event.orderSequence);
@@ -296,7 +294,7 @@ public final class EventRecorder {
         buyerSequence,
         buyer.getRemainingQuantity() + trade.getQuantity());
     if (buyer.getRemainingQuantity() == 0) {
-      addEndedId(EndedIds.UNEXPECTED_END, buyer.getClientOrderId());
+      addEndedId(buyer.getClientOrderId());
     }
     addFill(trade.getSequence(), trade.getPrice(), trade.getQuantity(), trade.getSeller());
     publishEvent();
@@ -321,7 +319,7 @@ public final class EventRecorder {
     event.passiveRemainingQuantity = passive.getRemainingQuantity();
     if (passive.getRemainingQuantity() == 0) {
       duplicates.addEndedId(
-          EndedIds.UNEXPECTED_END, passive.getFirm(), event.request.getInstrumentId(), passive.getClientOrderId());
+          passive.getFirm(), event.request.getInstrumentId(), passive.getClientOrderId());
     }
   }
 
@@ -341,7 +339,7 @@ public final class EventRecorder {
     }
     if (cause != CancelCause.NONE || event.remainingQuantity == 0) {
       // Clients also cancel orders that could never rest.
-      addEndedOrder(event.request);
+      addEndedId(event.request.getClientOrderId());
     }
     orderInProgress = false;
   }
@@ -379,13 +377,8 @@ public final class EventRecorder {
     }
   }
 
-  private void addEndedOrder(OrderRequest request) {
-    // The count is 1 for UNEXPECTED_END, which saves an unpredictable branch.
-    addEndedId(request.countRestingTerms(), request.getClientOrderId());
-  }
-
-  private void addEndedId(int endKind, ClientOrderId id) {
-    duplicates.addEndedId(endKind, event.request.getFirm(), event.request.getInstrumentId(), id);
+  private void addEndedId(ClientOrderId id) {
+    duplicates.addEndedId(event.request.getFirm(), event.request.getInstrumentId(), id);
   }
 
   private void startEvent(EventType type) {

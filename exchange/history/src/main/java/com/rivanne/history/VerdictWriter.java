@@ -107,7 +107,6 @@ public final class VerdictWriter {
     preloader.listCounters(requests, requestCount);
     inFlightKeys.preloadHashes(hashes, 2 * requestCount);
     preloader.findUnusedIds(requests, requestCount, unusedFlags);
-    duplicates.preloadEndedIds(requests, requestCount);
     if (retention.getExpiredCount() < appliedCount) {
       for (int index = 0; index < requestCount; index++) {
         latestRequests.preloadRequest(inFlightKeys.getCarrier(hashes[2 * index]));

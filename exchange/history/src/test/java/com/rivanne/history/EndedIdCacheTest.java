@@ -54,6 +54,23 @@ class EndedIdCacheTest {
   }
 
   @Test
+  void shouldAnswerLookupsThatAlternateWithAdditions() {
+    // Short intervals link new keys at once, and long ones scan them first.
+    for (int lookupInterval : new int[] {1, 7, 300, 5000}) {
+      EndedIdCache cache = createCache(new MemoryBudget(Long.MAX_VALUE));
+      for (int count = lookupInterval; count <= 2 * IDS_PER_SECOND; count += lookupInterval) {
+        for (int index = count - lookupInterval; index < count; index++) {
+          cache.addId(1, 0, createId(index));
+        }
+
+        assertThat(cache.containsId(1, 0, createId(count - 1))).isTrue();
+        assertThat(cache.containsId(1, 0, createId(count / 2))).isTrue();
+        assertThat(countCachedIds(cache, count, count + 5)).isZero();
+      }
+    }
+  }
+
+  @Test
   void shouldKeepTheLatestIdsWithinTheBudget() {
     int limitBytes = 200_000;
     EndedIdCache cache = createCache(new MemoryBudget(limitBytes));
