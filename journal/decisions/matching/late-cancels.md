@@ -30,7 +30,7 @@ The gain is 1 to 3% of a leader that is behind, and no cluster was measured. Eve
 
 ## What lost, and wrong guesses
 
-Seed 1. The commit "Try a second ended-ID cache and preloading its chains" has the second cache and the first kind of preloading.
+Seed 1. `1aae348b` has the second cache and the first kind of preloading.
 
 | Variant | Default, 1.5M | `hot-cancels`, 300,000 |
 |---|---|---|
