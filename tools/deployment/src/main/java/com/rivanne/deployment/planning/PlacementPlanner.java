@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -55,9 +56,12 @@ public final class PlacementPlanner {
         throw new InputException("shard " + shard + " has no replica on " + source.name());
       }
     } else if (!isAllowed(move)) {
+      String domain =
+          Objects.requireNonNullElse(
+              deployment.getAddresses(target).zone(), deployment.getFailureDomain(target));
       throw new InputException(
           "shard %d already has a replica in the failure domain '%s'; its replicas are %s"
-              .formatted(shard, deployment.getZone(target), describeReplicas(shard)));
+              .formatted(shard, domain, describeReplicas(shard)));
     } else if (!availableNodes.contains(target)) {
       throw new CommandException(target.name() + " is not a running matching node");
     } else {
