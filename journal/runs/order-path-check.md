@@ -28,6 +28,24 @@ On `e4dee4a9`, the other seeded tests passed with 3,000 seeds of Raft, 3,000 of 
 
 Not covered: rates above 300,000/s, real power loss, and shared links, which only [several machines](faults-on-machines.md) use.
 
+### Each run of the last two commits
+
+These runs had 64 shards on one machine with 8 cores. None gave a wrong answer or missed a time limit. Both commits were
+checked together with the [two fixes](#failed-runs) that earlier runs had led to.
+
+| Commit | Run | Faults | Recorded attempts | Audited fills | Worst: trading resumed, all nodes up |
+|---|---|---|---|---|---|
+| `793f2c71` | `fault-test`, seed 53001, 100,000 requests/s, four matching nodes | 20 | 79,447 | 16M | 10 s, 15 s |
+| | Seed 53002, 300,000/s | 10 | 32,074 | 6M | 10 s, 11 s |
+| | Seed 53003, 30,000/s, [warm-up](../../docs/operators/deployment.md#warm-up) enabled | 20 | 58,813 | 3M | 16 s, 18 s |
+| | Seed 53004, 100,000/s | 15 | 35,754 | 7M | 0.6 s, 3 s |
+| | Every interface, 100,000/s with retry storms | 9 | 74,644 | 10M | |
+| | Every interface, 100,000/s, warm-up enabled | 8 | 65,899 | 17M | |
+| `c593e1bd` | `fault-test`, seed 52005, no further load | 20 | 45,586 | 11,079 | 7 s, 7 s |
+| | Seed 54001, 100,000/s | 20 | 65,673 | 12M | 0.1 s, 6 s |
+| | Seed 54002, 50,000/s | 20 | 66,435 | 6M | 5 s, 6 s |
+| | Every interface, 50,000/s with retry storms | 10 | 71,153 | 5M | |
+
 ## Failed runs
 
 ### A FIX rejection stated a status before its reports

@@ -4,8 +4,38 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
 /**
- * The header of event blocks, and the tags and amounts of version 1. See
- * docs/contributors/history.md.
+ * The header of event blocks, and the tags and amounts of version 1. 
+ *
+ * <table>
+ *   <tr><th>Tag<th>Event<th>Fields
+ *   <tr><td>{@code 00}-{@code 7F}<td>Accepted request; the tag holds its action, side, type, time
+ *       in force and post-only flag. Options, if any, come first in a tag
+ *       {@code 30}-{@code 37}.<td>Instrument, firm, ID, original ID, price, quantity, as far as
+ *       the action has them. A cancel or replace adds the order's sequence, side and filled
+ *       quantity; a cancel also its price and remainder. A mass cancel follows its cancellations,
+ *       and adds their number.
+ *   <tr><td>{@code 80}<td>Rejected request<td>Reason, request
+ *   <tr><td>{@code 81}<td>An order's remainder did not rest<td>None
+ *   <tr><td>{@code 82}<td>Continuation of an order whose fills cross into this block<td>As for a
+ *       replace
+ *   <tr><td>{@code 83}<td>The epoch rose<td>Difference
+ *   <tr><td>{@code 84}<td>Gap: a forced recovery skipped sequences, which block numbers leave
+ *       out<td>None
+ *   <tr><td>{@code 85}<td>The venue cancelled a resting order<td>Cause, then as for a cancel
+ *       without an ID of its own
+ *   <tr><td>{@code 86}<td>Self-trade prevention cancelled an order's remainder<td>None
+ *   <tr><td>{@code 87}<td>The next request was first sent on an earlier day<td>That day
+ *   <tr><td>{@code 88}<td>Rejected request that names an ID which only earlier days used; a cancel
+ *       uses it up<td>As for {@code 80}
+ *   <tr><td>{@code 89}<td>A price band cancelled an order's remainder<td>None
+ *   <tr><td>{@code 8A}<td>The time rose<td>Difference
+ *   <tr><td>{@code 8F}<td>Padding, which fills the last block of a trading day<td>None
+ *   <tr><td>{@code C0}-{@code CF}<td>Fill; four flags mark the optional fields<td>Optional
+ *       sequence in the instrument, price, quantity and passive remainder; the passive order's
+ *       sequence, firm and ID
+ * </table>
+ *
+ * <p>Numbers are varints, but a firm below 65,535 takes two bytes. An instrument is an index into those that the block has used. A price is the difference from the instrument's previous one, and multiples of 100 are stored divided.
  */
 final class EventFormat {
   static final int VARINT_VERSION = 1;

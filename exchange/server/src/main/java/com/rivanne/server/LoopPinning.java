@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * of all loops on the machine. On a busy machine Linux stops looking for an idle CPU, and so makes
  * a woken thread share one with a loop; see journal/decisions/performance/polling.md. A loop for
  * which no CPU is left counts as one of the other threads.
+ *
+ * <p>All processes of a host together pin at most 82% of its CPUs, and keep their other threads on the rest. Compiler and lookup threads may also use their node's pinned CPUs while they starve there.
  */
 public final class LoopPinning {
   // A smaller machine has too few CPUs left for the log, the workers and the compiler.

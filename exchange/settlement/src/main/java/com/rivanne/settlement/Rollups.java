@@ -21,6 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The log decides the spans. Which of them are built depends on timing; only a snapshot's list
  * of files shows that, and it never changes a sum.
+ *
+ * <table>
+ *   <tr><th>Rollup<th>Span
+ *   <tr><td>{@code rollup-A-B}<td>The epochs whose scan for one firm reads 64 MiB, which is 4,096
+ *       or more
+ *   <tr><td>{@code rollup-0-B}<td>Everything through the close of a trading day. It outlives that
+ *       day's epochs.
+ * </table>
+ *
+ * <p>A balance is the last close, plus the later rollups, plus the epochs after those. A worker builds them at an eighth of a core, or at full speed if several are due.
  */
 final class Rollups {
   private final Directory directory;

@@ -7,6 +7,18 @@ package com.rivanne.transport.netty;
  * <p>The base interval is proportional to the round trip, so batching adds a bounded share to the
  * latency of any network. Retransmissions to several hosts at once indicate that this host exceeds
  * a packet limit. They multiply the interval, which then decays to the base.
+ *
+ * <table>
+ *   <tr><th>Condition<th>Write rate of a process, to nodes and to clients each
+ *   <tr><td>All peers on this host, or a Java client without epoll<td>Limited only by CPU time
+ *   <tr><td>Peers on other hosts<td>4 writes for each CPU, but 16 to 32, in the median peer's
+ *       shortest round trip, counted as at most 3 ms
+ *   <tr><td>Retransmissions to a third of the peer hosts, and at least two, while it writes at
+ *       half of its rate or more<td>Divided by 1.4 every 200 ms, down to a sixteenth; it doubles
+ *       again in 7 s
+ * </table>
+ *
+ * <p>Connections take turns, and the rate rises with their number once more than about 230 wait on a loop and a round takes 64 round trips. The loops of a node share its links. Links between nodes get their turns far within the election timeout, and output of 16 KiB leaves at once. A gateway measures only its links to nodes, so a firm's packet loss slows no other firm.
  */
 final class WriteIntervalController {
   /** For each kind of connection, over all loops of the process. */

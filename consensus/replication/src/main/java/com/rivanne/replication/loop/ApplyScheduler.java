@@ -13,6 +13,18 @@ import java.util.List;
  * the writes. Each of the two classes gets a minimum plus a fixed fraction of its backlog. So an
  * iteration takes under a millisecond while the loop keeps up, and grows to {@link
  * #MAX_ITERATION_BYTES} in overload, where the cost of its writes would otherwise lower capacity.
+ *
+ * <p>An iteration applies about 10 KiB of log while the loop keeps up, and at most about 64 KiB in overload. The ledger's limits are 16 times these.
+ *
+ * <table>
+ *   <tr><th>Replica<th>Runs<th>Bytes in one iteration
+ *   <tr><td>A new leader that cannot serve yet<td>First<td>The leaders' share, while followers
+ *       wait
+ *   <tr><td>Other leaders, and the ledger's followers<td>Before the iteration's writes<td>8 KiB
+ *       and a 16th of their backlog. A backlog under 4 KiB never waits.
+ *   <tr><td>Followers<td>After the writes, once they have 64 KiB, 30 ms of requests or any other
+ *       entry<td>1 KiB and a 32nd of their backlog, at most 48 KiB
+ * </table>
  */
 public final class ApplyScheduler {
   static final long MAX_ITERATION_BYTES = 64 << 10;

@@ -22,6 +22,16 @@ package com.rivanne.matching.entry;
  *
  * <p>A step is a difference in two's complement. The sequence's is from the one that follows the
  * stream's previous one, the own ID's from the stream's base ID, and the original's from the own.
+ *
+ * <table>
+ *   <tr><th>Bytes for a request, with the entry's header and verdicts<th>5 requests in an entry<th>20<th>100
+ *   <tr><td>{@code open}<td>13.0<td>10.5<td>10.0
+ *   <tr><td>{@code quoting}<td>13.0<td>11.2<td>11.4
+ *   <tr><td>Random 63-bit IDs<td>18.9<td>16.1<td>15.4
+ *   <tr><td>Text IDs of 20 and 32 characters<td>33.8<td>31.0<td>30.3
+ * </table>
+ *
+ * <p>These are the payloads that the {@code Shard} benchmark records at those mean sizes, with 256 streams.
  */
 final class RowFormat {
   static final int MAX_ID_STEP_WIDTH = 31;

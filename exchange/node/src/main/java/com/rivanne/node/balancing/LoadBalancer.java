@@ -24,6 +24,27 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nodes with the same shards and loop count copy the assignment of the one with the lowest ID. A
  * shard's replicas then have the same loop index, and no message is forwarded between threads.
+ *
+ * <p>Each matching node measures every shard's share of its log bytes up to 50 times a second. That share has the same skew in light traffic as in a burst, so a cluster is balanced before the burst arrives. Below 64 KiB/s, about 5,000 requests/s, it does nothing, and after 30 s of that leaders return to their preferred replicas.
+ *
+ * <table>
+ *   <tr><th>Decision<th>Taken when<th>Effect on the shard
+ *   <tr><td>Move shards to other event loops<td>The heaviest loop with several shards would get 7%
+ *       lighter; at most four times at once, then every 5 s<td>A leader pauses until its entries
+ *       in flight have committed. A follower does not pause. There is no election.
+ *   <tr><td>Give a shard a loop of its own<td>It alone outweighs the mean loop by 10%; at most
+ *       once a second<td>None; the loop's other shards move.
+ *   <tr><td>Let the other loops encode a loop's reports and serve its gateway sockets<td>A shard
+ *       that it leads gets 600,000 requests/s in 100 ms; until it has had under half of that for 1
+ *       s<td>None; gateways do not notice. A link between hosts has its own thread already.
+ *   <tr><td>Transfer a leadership<td>The leader's loop is 12% heavier than a follower's; one every
+ *       0.4 s. A node that has just caught up may lead 2.5% more of the traffic each second.<td>A
+ *       pause of about three syncs
+ * </table>
+ *
+ * <p>Shares are averaged over 5 s. The average starts again if one shard's share is 8 points too high for 600 ms, or 18 points in three samples, which take 60 ms in a burst. One shard decides its requests on one loop. A node that takes over a failed node's shards moves nothing for a second, while their backlogs drain.
+ *
+ * <p>Loop {@code i} of a node talks to loop {@code i} of its peers. A node forwards between its threads whatever arrives on a loop that does not own the shard. Gateways and the ledger connect to every loop.
  */
 public final class LoadBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadBalancer.class);
