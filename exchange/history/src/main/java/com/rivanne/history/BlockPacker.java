@@ -12,14 +12,18 @@ import com.rivanne.history.layout.HistoryLayout;
 import java.util.Arrays;
 
 /**
- * Packs {@link EventRows} into a block of version 4.
- * {@link BlockUnpacker} is its inverse. A thread's shards share one instance, which so stays in its
- * cache.
+ * Packs {@link EventRows} into a block of version 4. {@link BlockUnpacker} is its inverse. A
+ * thread's shards share one instance, which so stays in its cache.
  *
  * <p>Each pass is a short loop over arrays in local variables, which the compiler keeps in
  * registers, and avoids the branches that depend on the order of events.
  *
- * <p>The event loop appends each event to the open block as rows of plain words, and packs a complete block's rows into columns. A hot shard, whose last 32 blocks took less than 32 ms of its log's time, leaves that to its writer or the block's first reader, for up to 128 unwritten blocks. A <em>head</em> is an event with the fills and the expiry that follow it. A <em>reference</em> is the resting order that a fill, cancel or replace names. A lookup reads the references only if it finds an accepted cancel or replace.
+ * <p>The event loop appends each event to the open block as rows of plain words, and packs a
+ * complete block's rows into columns. A hot shard, whose last 32 blocks took less than 32 ms of its
+ * log's time, leaves that to its writer or the block's first reader, for up to 128 unwritten
+ * blocks. A <em>head</em> is an event with the fills and the expiry that follow it. A
+ * <em>reference</em> is the resting order that a fill, cancel or replace names. A lookup reads the
+ * references only if it finds an accepted cancel or replace.
  *
  * <table>
  *   <tr><th>Part<th>Content
@@ -39,8 +43,12 @@ import java.util.Arrays;
  * </table>
  *
  * <ul>
- *   <li>A column's word holds several wide fields. The column stores only the bit positions that vary often, and patches the words that use others. That uses {@code Long.compress}, which is slow on CPUs without a fast {@code PEXT} instruction, such as AMD before Zen 3 and most ARM cores.
- *   <li>A key refers to its firm's previous one if it can. A numeric ID is a difference, and a text ID omits a shared prefix.
+ *   <li>A column's word holds several wide fields. The column stores only the bit positions that
+ *       vary often, and patches the words that use others. That uses {@code Long.compress}, which
+ *       is slow on CPUs without a fast {@code PEXT} instruction, such as AMD before Zen 3 and most
+ *       ARM cores.
+ *   <li>A key refers to its firm's previous one if it can. A numeric ID is a difference, and a text
+ *       ID omits a shared prefix.
  * </ul>
  */
 final class BlockPacker {

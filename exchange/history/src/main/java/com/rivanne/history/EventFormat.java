@@ -4,7 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
 /**
- * The header of event blocks, and the tags and amounts of version 1. 
+ * The header of event blocks, and the tags and amounts of version 1.
  *
  * <table>
  *   <tr><th>Tag<th>Event<th>Fields
@@ -35,7 +35,9 @@ import com.rivanne.codec.ByteWriter;
  *       sequence, firm and ID
  * </table>
  *
- * <p>Numbers are varints, but a firm below 65,535 takes two bytes. An instrument is an index into those that the block has used. A price is the difference from the instrument's previous one, and multiples of 100 are stored divided.
+ * <p>Numbers are varints, but a firm below 65,535 takes two bytes. An instrument is an index into
+ * those that the block has used. A price is the difference from the instrument's previous one, and
+ * multiples of 100 are stored divided.
  */
 final class EventFormat {
   static final int VARINT_VERSION = 1;

@@ -20,7 +20,11 @@ import java.util.function.Consumer;
  * archived day becomes invisible at one log position on every replica. Its files go later, once no
  * worker can be reading them.
  *
- * <p>A day ends with a full block, and the next starts new event and span files. The recent table is written out, and table numbers skip to a multiple of the largest segment, so no merge spans two days. Each day that is not archived therefore keeps up to nine small segments, whose filters an ID must pass unless it is its firm's highest. A request that names its day reads no block of an earlier one.
+ * <p>A day ends with a full block, and the next starts new event and span files. The recent table
+ * is written out, and table numbers skip to a multiple of the largest segment, so no merge spans
+ * two days. Each day that is not archived therefore keeps up to nine small segments, whose filters
+ * an ID must pass unless it is its firm's highest. A request that names its day reads no block of
+ * an earlier one.
  */
 public final class HistoryDays {
   private final Workers workers;

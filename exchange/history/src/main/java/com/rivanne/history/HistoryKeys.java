@@ -9,7 +9,8 @@ import com.rivanne.protocol.ClientOrderId;
  * the buffer first, so no answer and no stored byte depends on when it is flushed. Owned by the
  * shard's event loop.
  *
- * <p>The buffer holds 8,192 keys. It is flushed when it is full, at the end of a span, and before any lookup or snapshot.
+ * <p>The buffer holds 8,192 keys. It is flushed when it is full, at the end of a span, and before
+ * any lookup or snapshot.
  */
 final class HistoryKeys {
   // The rows and texts of a group stay in the L1 cache.

@@ -30,7 +30,15 @@ import org.jspecify.annotations.Nullable;
  * so each file is a pure function of the log. Which merges have finished depends on timing; only a
  * snapshot's list of files shows that, never its state.
  *
- * <p>It has the keys that {@link RisingIds} does not locate. The hash is 40 bits of SipHash-1-3, under a random key that the shard's log holds; tables that are only in memory use a faster hash with secrets derived from that key. Entries from before cluster version 4 keep an unkeyed hash, which lookups also try until their days are archived. A recent table of 32,768 IDs becomes one sorted run on disk. Sixteen runs form a segment, {@code ids-FIRSTTABLE-LEVEL.runs}, with one in-memory Bloom filter of 15 bits per ID. Four aligned segments merge into one of the next level, up to level 3 (33.5M IDs). A run is checksummed pages of about 128 IDs, chosen by the hash's leading bits, and a trailer with their offsets. Until a segment is merged, each run also has a filter of 6 bits per ID. Filters are rebuilt from the runs at start.
+ * <p>It has the keys that {@link RisingIds} does not locate. The hash is 40 bits of SipHash-1-3,
+ * under a random key that the shard's log holds; tables that are only in memory use a faster hash
+ * with secrets derived from that key. Entries from before cluster version 4 keep an unkeyed hash,
+ * which lookups also try until their days are archived. A recent table of 32,768 IDs becomes one
+ * sorted run on disk. Sixteen runs form a segment, {@code ids-FIRSTTABLE-LEVEL.runs}, with one
+ * in-memory Bloom filter of 15 bits per ID. Four aligned segments merge into one of the next level,
+ * up to level 3 (33.5M IDs). A run is checksummed pages of about 128 IDs, chosen by the hash's
+ * leading bits, and a trailer with their offsets. Until a segment is merged, each run also has a
+ * filter of 6 bits per ID. Filters are rebuilt from the runs at start.
  */
 final class KeyIndex {
   /** The blocks from an order's acceptance on that may mention it without being listed. */

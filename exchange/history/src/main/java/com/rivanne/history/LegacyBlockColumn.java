@@ -1,9 +1,11 @@
 package com.rivanne.history;
 
 /**
- * The columns of a packed block, in stored order. 
+ * The columns of a packed block, in stored order.
  *
- * <p>Cluster versions 2 to 4 write these blocks. Such a block has the keys of its requests and of restated orders, these columns and, in version 3, extensions. Each column has one field, in the format of {@code ColumnFormat}.
+ * <p>Cluster versions 2 to 4 write these blocks. Such a block has the keys of its requests and of
+ * restated orders, these columns and, in version 3, extensions. Each column has one field, in the
+ * format of {@code ColumnFormat}.
  */
 enum LegacyBlockColumn {
   /** One for each event but a fill. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns events into reports, for the live feed and for pages alike. Not thread-safe.
  *
- * <p>A page scans up to 256 blocks on a worker. Within 8 blocks of the head it continues on the loop, in order with the feed.
+ * <p>A page scans up to 256 blocks on a worker. Within 8 blocks of the head it continues on the
+ * loop, in order with the feed.
  */
 final class ReportGenerator {
   // The attributes of a fill's two reports, by the ordinal of the event's side.

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * {@link Span}, and which of the span's blocks have such IDs. Only an ID between the counter's
  * lowest and highest unindexed ID needs a {@link RisingIdSearch}.
  *
- * <p>Once seven IDs of a firm have risen in a row on a shard, the seventh and the further rising ones get no index entry. A <em>span</em> of 56 blocks stores, for each such firm, its highest ID and the blocks that have its IDs, in 16 pages of the block log {@code spans}. A binary search over spans and then blocks finds an ID. After an ID that does not rise, the firm's IDs are indexed until 127 have risen in a row again.
+ * <p>Once seven IDs of a firm have risen in a row on a shard, the seventh and the further rising
+ * ones get no index entry. A <em>span</em> of 56 blocks stores, for each such firm, its highest ID
+ * and the blocks that have its IDs, in 16 pages of the block log {@code spans}. A binary search
+ * over spans and then blocks finds an ID. After an ID that does not rise, the firm's IDs are
+ * indexed until 127 have risen in a row again.
  */
 final class RisingIds {
   // Random IDs rise this often in a row for one counter in 5,040.

@@ -13,7 +13,8 @@ import java.util.function.LongSupplier;
  * value outside the ranges of a day's close was not logged on or before that day, whatever any
  * clock says. Owned by the shard's event loop; changed only by log entries.
  *
- * <p>A request belongs to the first day whose bound reaches its transact time, or to the earliest day on which its gateway knows it to have been sent, if that is earlier.
+ * <p>A request belongs to the first day whose bound reaches its transact time, or to the earliest
+ * day on which its gateway knows it to have been sent, if that is earlier.
  *
  * <table>
  *   <tr><th>Uses of its ID from that day on<th>Result
@@ -25,11 +26,18 @@ import java.util.function.LongSupplier;
  * </table>
  *
  * <ul>
- *   <li>A cancel or replace without an expected order ID also gets {@code trading_day_required} if its original ID is live and a closed day from that day on had it too, or if an archived one may have.
+ *   <li>A cancel or replace without an expected order ID also gets {@code trading_day_required} if
+ *       its original ID is live and a closed day from that day on had it too, or if an archived one
+ *       may have.
  *   <li>A request with the session's day also prefers the use with its transact time.
- *   <li>Values over a day ahead of the shard's time do not raise the bound. Each close stores the lowest and highest of them, and covers that range too. So one wrong year or unit blocks nothing.
- *   <li>A bound never falls. While a firm's clock is below it or within that range, as after the shard's clocks were ahead together with the firm's, the firm must name the day to reuse an ID.
- *   <li>Releases before 0.4.0 logged no values. Their closed days are bounded by the shard's time at the last close, and their open day by its time at the upgrade, plus 240 s.
+ *   <li>Values over a day ahead of the shard's time do not raise the bound. Each close stores the
+ *       lowest and highest of them, and covers that range too. So one wrong year or unit blocks
+ *       nothing.
+ *   <li>A bound never falls. While a firm's clock is below it or within that range, as after the
+ *       shard's clocks were ahead together with the firm's, the firm must name the day to reuse an
+ *       ID.
+ *   <li>Releases before 0.4.0 logged no values. Their closed days are bounded by the shard's time
+ *       at the last close, and their open day by its time at the upgrade, plus 240 s.
  * </ul>
  */
 public final class TransactTimes {

@@ -9,13 +9,18 @@ import com.rivanne.codec.ByteReader;
  * <p>Each replica looks up only these IDs itself, and suspends the shard if that needs a file:
  *
  * <ul>
- *   <li>A reference to a request that was refused, or that precedes the replica's snapshot or a close of the day.
- *   <li>An unresolved ID, as of an order that its cancel has overtaken. It was used within 16,384 requests, so its block is normally in memory. A request whose key is further back waits on the leader instead.
- *   <li>The requests of an entry that was in flight while a day was closed or archived. The leader admits no more requests until those are applied.
+ *   <li>A reference to a request that was refused, or that precedes the replica's snapshot or a
+ *       close of the day.
+ *   <li>An unresolved ID, as of an order that its cancel has overtaken. It was used within 16,384
+ *       requests, so its block is normally in memory. A request whose key is further back waits on
+ *       the leader instead.
+ *   <li>The requests of an entry that was in flight while a day was closed or archived. The leader
+ *       admits no more requests until those are applied.
  *   <li>Entries of cluster version 1, which have no verdicts.
  * </ul>
  *
- * <p>A leader that starts with unapplied entries, as after a move to another event loop, first commits an empty entry.
+ * <p>A leader that starts with unapplied entries, as after a move to another event loop, first
+ * commits an empty entry.
  */
 final class VerdictReader {
   private static final int NO_MORE = Integer.MAX_VALUE;

@@ -22,7 +22,9 @@ import org.slf4j.LoggerFactory;
  * a woken thread share one with a loop; see journal/decisions/performance/polling.md. A loop for
  * which no CPU is left counts as one of the other threads.
  *
- * <p>All processes of a host together pin at most 82% of its CPUs, and keep their other threads on the rest. Compiler and lookup threads may also use their node's pinned CPUs while they starve there.
+ * <p>All processes of a host together pin at most 82% of its CPUs, and keep their other threads on
+ * the rest. Compiler and lookup threads may also use their node's pinned CPUs while they starve
+ * there.
  */
 public final class LoopPinning {
   // A smaller machine has too few CPUs left for the log, the workers and the compiler.

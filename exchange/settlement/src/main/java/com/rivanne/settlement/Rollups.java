@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *       day's epochs.
  * </table>
  *
- * <p>A balance is the last close, plus the later rollups, plus the epochs after those. A worker builds them at an eighth of a core, or at full speed if several are due.
+ * <p>A balance is the last close, plus the later rollups, plus the epochs after those. A worker
+ * builds them at an eighth of a core, or at full speed if several are due.
  */
 final class Rollups {
   private final Directory directory;

@@ -18,7 +18,10 @@ package com.rivanne.transport.netty;
  *       again in 7 s
  * </table>
  *
- * <p>Connections take turns, and the rate rises with their number once more than about 230 wait on a loop and a round takes 64 round trips. The loops of a node share its links. Links between nodes get their turns far within the election timeout, and output of 16 KiB leaves at once. A gateway measures only its links to nodes, so a firm's packet loss slows no other firm.
+ * <p>Connections take turns, and the rate rises with their number once more than about 230 wait on
+ * a loop and a round takes 64 round trips. The loops of a node share its links. Links between nodes
+ * get their turns far within the election timeout, and output of 16 KiB leaves at once. A gateway
+ * measures only its links to nodes, so a firm's packet loss slows no other firm.
  */
 final class WriteIntervalController {
   /** For each kind of connection, over all loops of the process. */

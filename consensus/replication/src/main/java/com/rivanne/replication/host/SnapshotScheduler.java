@@ -16,7 +16,13 @@ import java.util.function.ToLongFunction;
 /**
  * Staggers the snapshots, log rewrites and snapshot downloads of one event loop's replicas.
  *
- * <p>Replicas take snapshots in turn, when they pin the oldest segment of the node's write-ahead log or have the longest log on an event loop whose logs exceed 64 MiB together (16 MiB if the snapshot is 20 s old, and 256 KiB for the loop's first snapshot, which warms that code up). That bounds the replay after a restart. A follower that has fallen behind the leader's log downloads a fresh snapshot of a peer: its live state and only the missing ends of those files. So does the follower with the largest backlog on a loop that is over 32 MiB behind, because copying is cheaper than replay.
+ * <p>Replicas take snapshots in turn, when they pin the oldest segment of the node's write-ahead
+ * log or have the longest log on an event loop whose logs exceed 64 MiB together (16 MiB if the
+ * snapshot is 20 s old, and 256 KiB for the loop's first snapshot, which warms that code up). That
+ * bounds the replay after a restart. A follower that has fallen behind the leader's log downloads a
+ * fresh snapshot of a peer: its live state and only the missing ends of those files. So does the
+ * follower with the largest backlog on a loop that is over 32 MiB behind, because copying is
+ * cheaper than replay.
  */
 public final class SnapshotScheduler {
   // The first capture of a process links its code, which holds the loop for about 20 ms. So it

@@ -14,7 +14,8 @@ import java.util.List;
  * iteration takes under a millisecond while the loop keeps up, and grows to {@link
  * #MAX_ITERATION_BYTES} in overload, where the cost of its writes would otherwise lower capacity.
  *
- * <p>An iteration applies about 10 KiB of log while the loop keeps up, and at most about 64 KiB in overload. The ledger's limits are 16 times these.
+ * <p>An iteration applies about 10 KiB of log while the loop keeps up, and at most about 64 KiB in
+ * overload. The ledger's limits are 16 times these.
  *
  * <table>
  *   <tr><th>Replica<th>Runs<th>Bytes in one iteration

@@ -31,7 +31,8 @@ package com.rivanne.matching.entry;
  *   <tr><td>Text IDs of 20 and 32 characters<td>33.8<td>31.0<td>30.3
  * </table>
  *
- * <p>These are the payloads that the {@code Shard} benchmark records at those mean sizes, with 256 streams.
+ * <p>These are the payloads that the {@code Shard} benchmark records at those mean sizes, with 256
+ * streams.
  */
 final class RowFormat {
   static final int MAX_ID_STEP_WIDTH = 31;

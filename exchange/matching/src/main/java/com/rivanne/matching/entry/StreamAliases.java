@@ -13,9 +13,11 @@ import java.util.function.Consumer;
  * replica's table is a function of its log. A leader has a second one, which is ahead by the
  * entries in flight, and refers only to aliases that it has defined itself. Not thread-safe.
  *
- * <p>The aliases are replicated state. Each leader defines its own. It starts again at 65,535 streams, or from 4,096 on once it has logged 256 requests for each.
+ * <p>The aliases are replicated state. Each leader defines its own. It starts again at 65,535
+ * streams, or from 4,096 on once it has logged 256 requests for each.
  *
- * <p>A request is stored whole, in about 30 B, if it is the first under its alias, changes the stream's trading day or session, or has a price from 214,748.3648 or a quantity from 2^26 on.
+ * <p>A request is stored whole, in about 30 B, if it is the first under its alias, changes the
+ * stream's trading day or session, or has a price from 214,748.3648 or a quantity from 2^26 on.
  */
 public final class StreamAliases {
   static final int MAX_ALIAS_COUNT = Character.MAX_VALUE;

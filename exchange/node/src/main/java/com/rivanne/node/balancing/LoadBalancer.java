@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
  * <p>Nodes with the same shards and loop count copy the assignment of the one with the lowest ID. A
  * shard's replicas then have the same loop index, and no message is forwarded between threads.
  *
- * <p>Each matching node measures every shard's share of its log bytes up to 50 times a second. That share has the same skew in light traffic as in a burst, so a cluster is balanced before the burst arrives. Below 64 KiB/s, about 5,000 requests/s, it does nothing, and after 30 s of that leaders return to their preferred replicas.
+ * <p>Each matching node measures every shard's share of its log bytes up to 50 times a second. That
+ * share has the same skew in light traffic as in a burst, so a cluster is balanced before the burst
+ * arrives. Below 64 KiB/s, about 5,000 requests/s, it does nothing, and after 30 s of that leaders
+ * return to their preferred replicas.
  *
  * <table>
  *   <tr><th>Decision<th>Taken when<th>Effect on the shard
@@ -42,9 +45,14 @@ import org.slf4j.LoggerFactory;
  *       pause of about three syncs
  * </table>
  *
- * <p>Shares are averaged over 5 s. The average starts again if one shard's share is 8 points too high for 600 ms, or 18 points in three samples, which take 60 ms in a burst. One shard decides its requests on one loop. A node that takes over a failed node's shards moves nothing for a second, while their backlogs drain.
+ * <p>Shares are averaged over 5 s. The average starts again if one shard's share is 8 points too
+ * high for 600 ms, or 18 points in three samples, which take 60 ms in a burst. One shard decides
+ * its requests on one loop. A node that takes over a failed node's shards moves nothing for a
+ * second, while their backlogs drain.
  *
- * <p>Loop {@code i} of a node talks to loop {@code i} of its peers. A node forwards between its threads whatever arrives on a loop that does not own the shard. Gateways and the ledger connect to every loop.
+ * <p>Loop {@code i} of a node talks to loop {@code i} of its peers. A node forwards between its
+ * threads whatever arrives on a loop that does not own the shard. Gateways and the ledger connect
+ * to every loop.
  */
 public final class LoadBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadBalancer.class);

@@ -17,7 +17,11 @@ import org.agrona.collections.LongHashSet;
  * grace period, during one leader's term. It keeps the {@link SessionTable} at what remains of each
  * period, from which the next leader continues. Owned by the shard's event loop.
  *
- * <p>A gateway that resumes from a pause stops the period at the client's first message that arrives more than 0.4 s later. A cancellation that falls due meanwhile waits, for up to 3.5 s. The period continues if the client stays silent, or has closed by the end of those 0.4 s. A later close, or a failure of the gateway, starts a whole period. An idle FIX engine gets a TestRequest, and counts as disconnected from 3 s later until its next message.
+ * <p>A gateway that resumes from a pause stops the period at the client's first message that
+ * arrives more than 0.4 s later. A cancellation that falls due meanwhile waits, for up to 3.5 s.
+ * The period continues if the client stays silent, or has closed by the end of those 0.4 s. A later
+ * close, or a failure of the gateway, starts a whole period. An idle FIX engine gets a TestRequest,
+ * and counts as disconnected from 3 s later until its next message.
  */
 public final class DisconnectWatcher {
   private static final int MAX_OWNERS_PER_ENTRY = 4096;
