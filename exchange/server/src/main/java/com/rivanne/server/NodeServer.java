@@ -5,6 +5,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.status.StatusRequest;
+import com.rivanne.configuration.RestoreRecord;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileResolver;
 import com.rivanne.configuration.DeferredFormats;
@@ -288,10 +289,13 @@ public final class NodeServer {
     Runnable stopListeners = NodeListeners.startListeners(context);
     CertificateService.startListening(host, directory, nodeName);
     if (gateway == null) {
+      // A restored cluster has the original's ID, and may run on the same machine.
+      long backupId = RestoreRecord.readFile(directory).map(RestoreRecord::backupId).orElse(0L);
+      String recordName = "%s-%x-%d".formatted(deployment.config().clusterId(), backupId, node.id());
       Directory data =
           LocalDirectory.openForNode(
               directory.getDataDirectory(nodeName),
-              deployment.config().clusterId() + "-" + node.id());
+              recordName);
       NodeSettings settings = deployment.storage().applyTo(NodeSettings.DEFAULT);
       List<Credential> initialCredentials =
           node.role() == Role.LEDGER ? InitialCredentials.readCredentials(directory) : List.of();

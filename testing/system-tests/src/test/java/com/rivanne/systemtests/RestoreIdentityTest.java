@@ -65,6 +65,19 @@ class RestoreIdentityTest extends UpFixture {
   }
 
   @Test
+  void shouldKeepTheVotesOfTheOriginalAfterARestoreHasRunOnItsMachine() throws Exception {
+    Commands drill = startMachine("newer", LEDGER_NODES + " " + OTHER_NODES);
+    reopenVenue(drill);
+    drill.runInProcess("down").assertSuccess();
+
+    commands.runInProcess("up matching-2 matching-3 gateway-1 " + LEDGER_NODES).assertSuccess();
+
+    Polling.waitUntil(
+        "a fill is read beside a stopped matching node",
+        () -> commands.runInProcess("fills").exitCode() == 0);
+  }
+
+  @Test
   void shouldAdmitEachNodeOnceAndOnlyFromTheSameBackup() throws Exception {
     Commands ledger = startMachine("newer", LEDGER_NODES);
     Commands outdated = startMachine("older", "matching-1");
