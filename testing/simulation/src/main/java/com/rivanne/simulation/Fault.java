@@ -61,7 +61,7 @@ enum Fault {
   THROTTLED_CPU,
   /** A node loses 5% of its packets, in both directions. */
   PACKET_LOSS,
-  /** A matching node's maximum heap falls to at most 256 KiB, which its books may exceed. */
+  /** A matching node's maximum heap falls to at most 48 KiB, which its books may exceed. */
   FULL_HEAP,
   /** Every node of one zone loses power at once. */
   ZONE_POWER_LOSS,

@@ -150,7 +150,7 @@ final class FaultInjector {
       case DUPLICATE_PROCESS -> startDuplicate(node);
       case STALLED_DISK -> stallWorkers(host);
       case SLOW_DISK -> delaySyncs(host);
-      case FULL_HEAP -> limitHeap(host);
+      case FULL_HEAP -> limitHeap(node);
       case THROTTLED_CPU -> host.throttleCpu();
       case PACKET_LOSS -> losePackets(node);
       case PAUSE -> pauseHost(host);
@@ -205,9 +205,15 @@ final class FaultInjector {
     return () -> host.setSyncDelay(Duration.ZERO);
   }
 
-  private Runnable limitHeap(SimulatedHost host) {
-    host.setMaxHeapBytes((long) choices.drawInt(16, 256) << 10);
-    return () -> host.setMaxHeapBytes(Long.MAX_VALUE);
+  private Runnable limitHeap(SimulatedNode node) {
+    SimulatedHost host = node.getHost();
+    host.setMaxHeapBytes((long) choices.drawInt(1, 48) << 10);
+    return () -> {
+      if (node.hasExceededHeapLimit()) {
+        run.coverage().countEvent("heap limit exceeded");
+      }
+      host.setMaxHeapBytes(Long.MAX_VALUE);
+    };
   }
 
   private Runnable losePackets(SimulatedNode node) {

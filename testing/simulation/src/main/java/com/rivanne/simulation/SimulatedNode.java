@@ -1,5 +1,6 @@
 package com.rivanne.simulation;
 
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
@@ -116,6 +117,10 @@ final class SimulatedNode {
     if (newCluster.revision() > cluster.revision()) {
       cluster = newCluster;
     }
+  }
+
+  boolean hasExceededHeapLimit() {
+    return getGroups().stream().anyMatch(group -> group.disk() == DiskCondition.MEMORY_LOW);
   }
 
   boolean isLeading() {

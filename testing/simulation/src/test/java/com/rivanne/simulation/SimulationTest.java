@@ -46,6 +46,7 @@ class SimulationTest {
             "loop move requested",
             "replica move requested",
             "node added",
+            "heap limit exceeded",
             "log of a running node damaged",
             "node refused a cluster version",
             "session resumed from a cursor",
