@@ -21,6 +21,7 @@ as `resume_boot`, and finds two leaders in a term if it is taken on an old disk.
   the first counts in quorums.
 - **A leader does not probe a boot that it knows.** In an idle group, a resumed follower would never have learned its commit index, because it had no match to apply it to.
   A follower whose last entry has the leader's term now takes that as its match.
+- **An [independent check](../../runs/break-resumed-boots-and-repeats.md#finds) found three gaps**: a sole voter, equal batch numbers in two copies, and restored clusters.
 
 ## Not built
 

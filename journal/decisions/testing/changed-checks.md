@@ -69,6 +69,30 @@ One seed became an expected failure. No other was removed or changed, and no lim
 | `FixRepeatTest` | Two rows lost the repeat with `PossResend` and without `OrderID` | **Looser**, because that part of a fix was undone; the README lists the bug. Its expected failure and `shouldStateLiveOrderIfClosedDayRejectedEqualRequest` send the same requests, so both can never pass. |
 | `MachineTest` | A new expected failure requires over 300 MiB for 64 shards | Weak. `recovery.md` requires 512 MiB, and [the intended fix](../../bugs/matching/resting-orders-fill-the-heap.md), smaller caches, would not make it pass. It now requires 512 MiB. |
 
+## From `79908c8e` to `692b47d4`
+
+A model that wrote none of these changes read the removed and altered lines of tests, checkers, mutants and guarantees. No test or mutant was removed.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `ControlChecker`, bands | A band may cancel a limit order | Follows the new rule for stale orders, but was **too loose**: it accepted a bid below the band. It now requires a price through it. |
+| `RandomizedGroupRun` | Resumed restarts took a third of the draws | **Was looser**: as many fewer crashes, reboots and disk faults. They have their old rates again, and resumed restarts come on top. |
+| `ControlChecker`, `AnswerRules` | A reduction passes a halt, a close and a band | Looser, and justified by the documented rule. Both require the same price and no higher quantity. |
+| `BookChecker` | An auction's fill has no aggressor, and not the resting order's price | Justified. It still checks limits and priority, and `AuctionChecker` the uncross. |
+| `InstrumentCheck` | Unsolicited `price_band`; takes the venue's reference price if a day may close during an auction | Justified. The order must be the best and priced through the band, and the uncross within the model's interval. |
+| `SimulatedOperator` | No halt or band overlaps an auction of its instrument, except those of `AuctionOperator` | Narrower. Accepted, because an auction lifts the one and moves the other. |
+| `PackedBlockTest` | Packing on several threads only for version 5 | Justified: earlier versions are packed at once. The other properties cover both. |
+| `RecoveryTest` | Ignores `trustedLineageId` | Justified: it differs between nodes. |
+| `RecoveryProcedureTest`, `RestartBesideDeadReplicaTest` | The wait for `trust` needs a reboot | Follows resumed boots. New cases cover an old copy. |
+| `RowFormatTest`, `OrderStoreTest`, `PriceLevelsTest`, `NettingTest`, `ShardLimitsTest`, `ShardEpochsTest`, `EpochProposerTest` | New formats, sizes and methods | As strict. `ShardEpochsTest` lost an assertion on its own input. |
+| `OverloadTest`, `InFlightRequestsTest`, `DeployTest`, `MarketDataChecker` | A fifth of the backlog; shrinking; gateways in zones; crossed books | Stricter |
+| `SmallHeapTest` | 64 shards need 576 MiB, not 512 | As strict, but the least heap has risen. |
+| Two mutants | Other text | They plant the same bugs. Not run for this review. |
+| Guarantees, fault model | A machine's memory that is restored with its disk is not tolerated | **Narrowed**, as the cost of resumed boots. A virtual machine's snapshot with memory also defeated the earlier rule, since its process never restarts. |
+| Guarantees, P1 | A FIX retry must keep its `TransactTime` or have `PossResend` | **Narrowed**, and justified: after a close, any other repeat has the bytes of a new order. "Defined behaviour" already said so. |
+| `d3bfce67` | `busy` needs over 44 resends, not 20 | Stricter |
+| `97d95c2a` | A mutant's text | The same bug |
+
 ## Narrowed promises
 
 The other pages were compared with those of `ddc2b944`, and then with those of `ca25d2fe`.

@@ -5,7 +5,6 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.status.StatusRequest;
-import com.rivanne.configuration.RestoreRecord;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileResolver;
 import com.rivanne.configuration.DeferredFormats;
@@ -14,6 +13,7 @@ import com.rivanne.configuration.IncarnationGuard;
 import com.rivanne.configuration.LayoutGuard;
 import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.configuration.PidFile;
+import com.rivanne.configuration.RestoreRecord;
 import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.configuration.security.InitialCredentials;
 import com.rivanne.console.AsyncOutputStream;
@@ -291,11 +291,9 @@ public final class NodeServer {
     if (gateway == null) {
       // A restored cluster has the original's ID, and may run on the same machine.
       long backupId = RestoreRecord.readFile(directory).map(RestoreRecord::backupId).orElse(0L);
-      String recordName = "%s-%x-%d".formatted(deployment.config().clusterId(), backupId, node.id());
-      Directory data =
-          LocalDirectory.openForNode(
-              directory.getDataDirectory(nodeName),
-              recordName);
+      String recordName =
+          "%s-%x-%d".formatted(deployment.config().clusterId(), backupId, node.id());
+      Directory data = LocalDirectory.openForNode(directory.getDataDirectory(nodeName), recordName);
       NodeSettings settings = deployment.storage().applyTo(NodeSettings.DEFAULT);
       List<Credential> initialCredentials =
           node.role() == Role.LEDGER ? InitialCredentials.readCredentials(directory) : List.of();

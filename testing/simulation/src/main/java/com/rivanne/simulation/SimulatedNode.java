@@ -1,6 +1,5 @@
 package com.rivanne.simulation;
 
-import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
@@ -13,6 +12,7 @@ import com.rivanne.node.NodeSettings;
 import com.rivanne.node.status.StatusService;
 import com.rivanne.raft.SupersededBootException;
 import com.rivanne.replication.host.NodeReplicas;
+import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.storage.StorageException;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.disk.FileDamage;
