@@ -25,7 +25,7 @@ final class DeltaCollector {
   private final EpochProposer proposer;
   private final Runnable onBuildProgress;
   private final List<SealHistory> historiesByShard = new ArrayList<>();
-  // The highest epoch that any replica of each shard has reported.
+  // The highest epoch of each shard whose range has been taken from some report.
   private final long[] reportedEpochs;
   // The unsettled epochs in which some replica has reported fills.
   private final NavigableMap<Long, PendingEpoch> pendingEpochs = new TreeMap<>();
@@ -66,8 +66,9 @@ final class DeltaCollector {
     if (history == null || link.isDeltaOverdue()) {
       return;
     }
-    reportedEpochs[shard] = Math.max(reportedEpochs[shard], history.getSealedEpoch());
     long epoch = getSealedEpoch(shard) + 1;
+    reportedEpochs[shard] =
+        Math.max(reportedEpochs[shard], Math.min(epoch, history.getSealedEpoch()));
     FillRange range = history.findRange(shard, epoch);
     if (range != null && range.fillCount() > 0) {
       addRange(epoch, range);
