@@ -48,6 +48,9 @@ In a benchmark on one Xeon thread, folding rose from 5.2 to 7.1 ms an epoch and 
 A gateway now opens a frame once for a firm's rows, and decodes and encodes a row's two varints together. With 16 KiB in an iteration,
 a page still took 8 ms, so the iterations and not the rows set that time. 64 KiB would double the longest iteration again, for orders too.
 
+In one run of `scripts/measure-ledger` at 10M fills/s, on 12 CPUs of a busy Xeon host, the ledger started 45 epochs behind. It settled 11.4M fills/s,
+and the lag was 23 epochs after 25 s.
+
 ## What did not help
 
 **Wrong guess:** that Linux stacks the threads on one of the free CPUs, and that placing them would help most.
