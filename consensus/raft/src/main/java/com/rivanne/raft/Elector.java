@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * election timeout can still decide it.
  *
  * <table>
+ *   <caption>When a replica campaigns</caption>
  *   <tr><th>Trigger<th>First campaign
  *   <tr><td>The connection to the leader closes, or the leader resigns<td>At once for the first
  *       follower in member order, {@code staggerTicks} later for each further one. For 60 s after

@@ -12,6 +12,7 @@ import java.util.HexFormat;
  * reached its size limit.
  *
  * <table>
+ *   <caption>The files of a pair</caption>
  *   <tr><th>File<th>Content
  *   <tr><td>{@code .blocks}<td>File header ({@code RVBL}, version 1, checksum), then the payloads
  *   <tr><td>{@code .index}<td>24 bytes for each block: key (8), position (4), length (4), payload

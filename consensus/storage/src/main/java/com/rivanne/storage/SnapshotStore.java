@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * repair.
  *
  * <table>
+ *   <caption>The parts of a snapshot file</caption>
  *   <tr><th>Part<th>Content
  *   <tr><td>File header, 12 bytes<td>{@code RVSN}, version 2, checksum
  *   <tr><td>Metadata<td>Its length (4), checksum of the state (4), index, term, file count, each

@@ -26,6 +26,7 @@ import java.util.Arrays;
  * references only if it finds an accepted cancel or replace.
  *
  * <table>
+ *   <caption>The parts of a block</caption>
  *   <tr><th>Part<th>Content
  *   <tr><td>Keys of the heads<td>The firm and ID of each request, and the original ID of each
  *       rejected one

@@ -7,6 +7,7 @@ import com.rivanne.codec.ByteWriter;
  * The header of event blocks, and the tags and amounts of version 1.
  *
  * <table>
+ *   <caption>The events of version 1</caption>
  *   <tr><th>Tag<th>Event<th>Fields
  *   <tr><td>{@code 00}-{@code 7F}<td>Accepted request; the tag holds its action, side, type, time
  *       in force and post-only flag. Options, if any, come first in a tag

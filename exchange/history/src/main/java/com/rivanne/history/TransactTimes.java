@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
  * day on which its gateway knows it to have been sent, if that is earlier.
  *
  * <table>
+ *   <caption>The result of a request</caption>
  *   <tr><th>Uses of its ID from that day on<th>Result
  *   <tr><td>One has the same transact time<td>That use's
  *   <tr><td>Otherwise, a closed day has one, or an archived day

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * of files shows that, and it never changes a sum.
  *
  * <table>
+ *   <caption>The kinds of rollups</caption>
  *   <tr><th>Rollup<th>Span
  *   <tr><td>{@code rollup-A-B}<td>The epochs whose scan for one firm reads 64 MiB, which is 4,096
  *       or more

@@ -9,6 +9,7 @@ package com.rivanne.transport.netty;
  * a packet limit. They multiply the interval, which then decays to the base.
  *
  * <table>
+ *   <caption>Write rates</caption>
  *   <tr><th>Condition<th>Write rate of a process, to nodes and to clients each
  *   <tr><td>All peers on this host, or a Java client without epoll<td>Limited only by CPU time
  *   <tr><td>Peers on other hosts<td>4 writes for each CPU, but 16 to 32, in the median peer's

@@ -24,6 +24,7 @@ import java.util.List;
  * <p>The limits of docs/operators/recovery.md count these as books too:
  *
  * <table>
+ *   <caption>Further uses of the heap</caption>
  *   <tr><th>Use<th>Heap
  *   <tr><td>Price levels<td>6 KiB for each instrument, up to 520 KiB from a wide book until it is
  *       empty, and 100 bytes for each level far from the best

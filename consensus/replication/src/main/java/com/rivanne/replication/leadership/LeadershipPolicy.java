@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  * first rule that applies wins:
  *
  * <table>
+ *   <caption>The rules, in order</caption>
  *   <tr><th>Condition<th>Action
  *   <tr><td>Nothing has committed for 2 election timeouts, at least 1 s, while a majority of
  *       electable followers answers heartbeats<td>Resign, and do not campaign until entries commit

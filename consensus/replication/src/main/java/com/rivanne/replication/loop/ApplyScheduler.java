@@ -18,6 +18,7 @@ import java.util.List;
  * overload. The ledger's limits are 16 times these.
  *
  * <table>
+ *   <caption>The shares of an iteration</caption>
  *   <tr><th>Replica<th>Runs<th>Bytes in one iteration
  *   <tr><td>A new leader that cannot serve yet<td>First<td>The leaders' share, while followers
  *       wait

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch starts at a 4 KiB boundary and is padded with zeros:
  *
  * <table>
+ *   <caption>The fields of a batch</caption>
  *   <tr><th>Offset<th>Bytes<th>Field
  *   <tr><td>0<td>4<td>{@code RVWL}
  *   <tr><td>4<td>4<td>Version, 3

@@ -10,6 +10,7 @@ import com.rivanne.codec.ByteWriter;
  * payload.
  *
  * <table>
+ *   <caption>The types of records</caption>
  *   <tr><th>Type<th>Record<th>Effect
  *   <tr><td>0<td>Entry<td>Replaces the group's entries from this index on; all of them if it
  *       leaves a gap.

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * did.
  *
  * <table>
+ *   <caption>Torn writes and damage</caption>
  *   <tr><th>Finding<th>Verdict
  *   <tr><td>The next batch is invalid, and no later header exists<td>Torn write. It is
  *       overwritten.

@@ -8,6 +8,7 @@ import com.rivanne.transport.Connection;
  * The first byte of a frame. The ordinal is the code on the wire, so only append constants.
  *
  * <table>
+ *   <caption>The meaning of each message</caption>
  *   <tr><th>Message<th>To<th>Meaning
  *   <tr><td>{@code PING}<td>both<td>Liveness in both directions, and the protocol version. A
  *       gateway adds its monotonic time, by which the matching loop dates logons.

@@ -24,6 +24,7 @@ package com.rivanne.matching.entry;
  * stream's previous one, the own ID's from the stream's base ID, and the original's from the own.
  *
  * <table>
+ *   <caption>Measured sizes</caption>
  *   <tr><th>Bytes for a request, with the entry's header and verdicts<th>5 requests in an entry<th>20<th>100
  *   <tr><td>{@code open}<td>13.0<td>10.5<td>10.0
  *   <tr><td>{@code quoting}<td>13.0<td>11.2<td>11.4

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * return to their preferred replicas.
  *
  * <table>
+ *   <caption>The decisions</caption>
  *   <tr><th>Decision<th>Taken when<th>Effect on the shard
  *   <tr><td>Move shards to other event loops<td>The heaviest loop with several shards would get 7%
  *       lighter; at most four times at once, then every 5 s<td>A leader pauses until its entries
