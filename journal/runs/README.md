@@ -13,6 +13,10 @@
 - [The check of the rewritten order path](order-path-check.md)
 - [The release check of 0.3.0](release-check.md)
 
+## The order path
+
+- [After its stages were reworked](order-path-stages.md)
+
 ## Earlier measurements
 
 Measurements of commits up to release 0.1.0, with the worse runs.
