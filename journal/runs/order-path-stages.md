@@ -18,7 +18,12 @@ Every stage was reworked with the goal of halving its cost. **None reached that.
 The cost of a request at 2.4M/s on the Xeon was 9,988 ns before, without steal, and 9,293 after, with 127 s of steal. In the second run the order book, whose cost for `open` did not
 change, took 995 ns instead of 822, so the two are not comparable.
 
-`quoting` held 5M/s in release 0.2.0 on an EPYC, and does not now on the Xeon. No run has both on one machine, so a regression is not ruled out.
+`quoting` at 5M/s for 15 s, in turn on one EPYC host. Release 0.2.0 held this rate on another, with a p99 of 10.6 ms, so an earlier regression is not ruled out.
+
+| Commit | Steal, s | Achieved, M/s | Refused | Ack p99 |
+|---|---|---|---|---|
+| `79908c8e` | 25, 7, 2 | 4.64, 4.88, 4.73 | 5.0M, 2.2M, 4.1M | 8,978, 5,046, 7,143 |
+| `a22144ae` | 6, 5, 1 | 4.97, 4.99, 5.00 | 945,493, 353,473, 0 | 2,359, 1,425, 135 |
 
 ## An auction in the warm-up
 

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Trades and reads through HTTP, FIX and the CLI, and records every answer. See docs/contributors/testing.md."""
+"""Trades and reads through HTTP, FIX and the CLI, and records every answer. See
+
+docs/contributors/testing.md."""
 
 import argparse
 import csv
