@@ -109,11 +109,11 @@
     <field name="clientOrderNumber" id="4" type="int64"/>
     <field name="price" id="5" type="int64"/>
     <field name="quantity" id="6" type="int64"/>
-    <field name="remainingQuantity" id="7" type="int64"/>
+    <field name="remainingQuantity" id="7" type="int64" description="In a bust, the reportSequence of its fill"/>
     <field name="fillSequence" id="8" type="int64"/>
     <field name="firm" id="9" type="int32"/>
     <field name="instrumentId" id="10" type="int32"/>
-    <field name="attributes" id="11" type="uint8" description="Bits 0-2 kind, 3 side, 4 aggressor, 5-7 cancel cause; in a fill, 5 auction"/>
+    <field name="attributes" id="11" type="uint8" description="Bits 0-2 kind (7 bust), 3 side, 4 aggressor, 5-7 cancel cause; in a fill, 5 auction"/>
     <field name="time" id="20" type="optionalTime" sinceVersion="1"/>
     <data name="clientOrderText" id="12" type="shortText"/>
   </sbe:message>

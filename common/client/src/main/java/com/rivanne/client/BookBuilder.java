@@ -33,6 +33,14 @@ public final class BookBuilder {
               price,
               event.getQuantity(),
               Timestamps.toInstant(event.getTimeUs())));
+    } else if (kind == MarketEvent.Kind.BUST) {
+      listener.onTradeBust(
+          new TradeBust(
+              symbol,
+              event.getSequence(),
+              Prices.toDecimal(event.getPrice()),
+              event.getQuantity(),
+              Timestamps.toInstant(event.getTimeUs())));
     } else if (kind == MarketEvent.Kind.SNAPSHOT_START) {
       booksByInstrument.put(instrumentId, new DepthBook(symbol));
       completeBooks.clear(instrumentId);

@@ -97,7 +97,7 @@ public final class DepthBook {
     openingPrice = price;
   }
 
-  void setClosingPrice(ClosingPrice value) {
+  void setClosingPrice(@Nullable ClosingPrice value) {
     closingPrice = value;
   }
 

@@ -253,6 +253,12 @@ final class FutureAdapter implements SessionListener {
   }
 
   @Override
+  public void onBust(ExecutionReport bust) {
+    callListener(
+        cursor -> reportListener.onBust(BustReport.copyOf(bust, getReferenceData()), cursor));
+  }
+
+  @Override
   public void onNet(NetChange net) {
     callListener(cursor -> reportListener.onNet(Net.copyOf(net, getReferenceData()), cursor));
   }

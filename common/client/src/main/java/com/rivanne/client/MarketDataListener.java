@@ -17,6 +17,9 @@ public interface MarketDataListener {
    */
   default void onTrade(Trade trade) {}
 
+  /** Delivers the reversal of an earlier trade, in order with the trades and without a repeat. */
+  default void onTradeBust(TradeBust bust) {}
+
   /**
    * The trades from {@code firstSequence} through {@code lastSequence} were archived before this
    * client could read them. Logs a warning by default.

@@ -9,6 +9,15 @@ public interface ReportListener {
   /** Delivers a report. The reports of one instrument come in the order of their events. */
   default void onReport(Report report, ReportCursor cursor) {}
 
+  /**
+   * Delivers the reversal of a fill, in order with the reports, if the subscription has the topic
+   * of fills. Logs a warning by default.
+   */
+  default void onBust(BustReport bust, ReportCursor cursor) {
+    System.getLogger(ReportListener.class.getName())
+        .log(System.Logger.Level.WARNING, "the listener does not handle " + bust);
+  }
+
   /** Delivers a settled change, in epoch order. It may precede the reports of its fills. */
   default void onNet(Net net, ReportCursor cursor) {}
 

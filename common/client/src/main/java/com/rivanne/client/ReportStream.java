@@ -92,7 +92,11 @@ final class ReportStream {
         highestFillEpoch = Math.max(highestFillEpoch, report.getEpoch());
       }
       resources.recordEvent();
-      listener.onReport(report);
+      if (report.isBust()) {
+        listener.onBust(report);
+      } else {
+        listener.onReport(report);
+      }
     }
   }
 

@@ -47,6 +47,9 @@ public interface SessionListener {
   /** Delivers a report. The reports of one shard come in order, without gap or repeat. */
   default void onReport(ExecutionReport report) {}
 
+  /** Delivers the {@link ExecutionReport#isBust reversal} of a fill, in order with the reports. */
+  default void onBust(ExecutionReport bust) {}
+
   /** Every report of {@code shard} with an epoch below {@code openEpoch} has been delivered. */
   default void onProgress(int shard, long openEpoch) {}
 

@@ -7,6 +7,9 @@ package com.rivanne.protocol;
 public final class ExecutionReport {
   private static final int KIND_MASK = 0b111;
   private static final int FILL_CODE = ReportKind.FILL.getCode();
+  // A bust has the code of a fill with this bit, so that one test finds both in their topic.
+  private static final int BUST_FLAG = 0b100;
+  private static final int BUST_CODE = FILL_CODE | BUST_FLAG;
   private static final int SIDE_SHIFT = 3;
   private static final int AGGRESSOR = 1 << 4;
   private static final int CANCEL_CAUSE_SHIFT = 5;
@@ -49,8 +52,34 @@ public final class ExecutionReport {
     return kindCode == FILL_CODE;
   }
 
+  /** Returns whether {@code attributes} are those of a fill or of its bust. */
+  public static boolean isFillOrBust(int attributes) {
+    return (attributes & FILL_CODE) == FILL_CODE;
+  }
+
+  /**
+   * Returns whether this reverses an earlier fill. It has that fill's order, side, price, quantity
+   * and fill sequence, and the epoch and time of the reversal. It does not change the order.
+   */
+  public boolean isBust() {
+    return kindCode == BUST_CODE;
+  }
+
+  public ExecutionReport setBust() {
+    kindCode = BUST_CODE;
+    return this;
+  }
+
+  /**
+   * Returns the sequence of the report that a bust reverses, which replaces the remaining quantity.
+   */
+  public long getBustedReportSequence() {
+    return remainingQuantity;
+  }
+
+  /** Returns the kind of the event or, for a bust, of the event that it reverses. */
   public ReportKind getKind() {
-    return ReportKind.fromCode(kindCode);
+    return ReportKind.fromCode(kindCode & ~BUST_FLAG);
   }
 
   public ExecutionReport setKind(ReportKind value) {
@@ -238,7 +267,8 @@ public final class ExecutionReport {
       cancelCauseCode = PRICE_BAND_CODE;
     }
     // This field has unassigned codes, for which fromCode throws.
-    kindCode = isFill(value) ? FILL_CODE : ReportKind.fromCode(value & KIND_MASK).getCode();
+    kindCode =
+        isFillOrBust(value) ? value & KIND_MASK : ReportKind.fromCode(value & KIND_MASK).getCode();
     return this;
   }
 
@@ -267,7 +297,7 @@ public final class ExecutionReport {
     return ("%s sequence=%s epoch=%s firm=%s instrument=%s orderId=%s id=%s %s price=%s quantity=%s"
             + " remaining=%s fillSequence=%s aggressor=%s auctionFill=%s cancelCause=%s timeUs=%s")
         .formatted(
-            getKind(),
+            isBust() ? "BUST" : getKind(),
             sequence,
             epoch,
             firm,

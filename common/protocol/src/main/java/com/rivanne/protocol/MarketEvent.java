@@ -51,8 +51,10 @@ public final class MarketEvent {
      * The price of the day's opening auction, or {@link Prices#NONE}. A snapshot's start resets it.
      */
     OPENING_PRICE,
-    /** The latest {@link ClosingPrice}. A snapshot's start resets it. */
-    CLOSING_PRICE
+    /** The latest {@link ClosingPrice}. A snapshot's start resets it, and so does a price of 0. */
+    CLOSING_PRICE,
+    /** The reversal of an earlier trade, with that trade's sequence, price and quantity. */
+    BUST
   }
 
   private byte[] bytes = {};
@@ -111,6 +113,16 @@ public final class MarketEvent {
     addAttributes(writer, aggressorSide == null ? NO_AGGRESSOR : 0);
   }
 
+  public static void appendBust(
+      ByteWriter writer,
+      int instrumentId,
+      long fillSequence,
+      long price,
+      long quantity,
+      long timeUs) {
+    appendTo(writer, Kind.BUST, instrumentId, fillSequence, Side.BUY, price, quantity, timeUs);
+  }
+
   /** Appends two events, which must stay in one frame. */
   public static void appendIndication(
       ByteWriter writer,
@@ -144,17 +156,14 @@ public final class MarketEvent {
   }
 
   public static void appendClosingPrice(
-      ByteWriter writer, int instrumentId, long sequence, ClosingPrice closingPrice, long timeUs) {
-    appendTo(
-        writer,
-        Kind.CLOSING_PRICE,
-        instrumentId,
-        sequence,
-        Side.BUY,
-        closingPrice.price(),
-        0,
-        timeUs);
-    addAttributes(writer, closingPrice.source().getCode() << SIDE_SHIFT);
+      ByteWriter writer,
+      int instrumentId,
+      long sequence,
+      @Nullable ClosingPrice closingPrice,
+      long timeUs) {
+    long price = closingPrice == null ? Prices.NONE : closingPrice.price();
+    appendTo(writer, Kind.CLOSING_PRICE, instrumentId, sequence, Side.BUY, price, 0, timeUs);
+    addAttributes(writer, closingPrice == null ? 0 : closingPrice.source().getCode() << SIDE_SHIFT);
   }
 
   private static void addAttributes(ByteWriter writer, int bits) {
@@ -220,9 +229,11 @@ public final class MarketEvent {
     return new TradingState(phase, auctionType, getPrice(), getQuantity());
   }
 
-  /** Returns the content of a {@link Kind#CLOSING_PRICE} event. */
-  public ClosingPrice getClosingPrice() {
-    return new ClosingPrice(getPrice(), ClosingPriceSource.fromCode(getAttributes() >> SIDE_SHIFT));
+  /** Returns the content of a {@link Kind#CLOSING_PRICE} event, or null if a bust left none. */
+  public @Nullable ClosingPrice getClosingPrice() {
+    return getPrice() == Prices.NONE
+        ? null
+        : new ClosingPrice(getPrice(), ClosingPriceSource.fromCode(getAttributes() >> SIDE_SHIFT));
   }
 
   private int getAttributes() {

@@ -358,6 +358,13 @@ final class VenueSession implements StateStore.Listener {
     }
 
     @Override
+    public void onBust(ExecutionReport bust) {
+      if (!requests.isClosed()) {
+        getRelay().onBust(bust);
+      }
+    }
+
+    @Override
     public void onProgress(int shard, long openEpoch) {
       if (!requests.isClosed()) {
         getRelay().onProgress(shard, openEpoch);

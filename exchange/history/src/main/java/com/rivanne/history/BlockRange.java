@@ -70,16 +70,18 @@ record BlockRange(
 
   /** Passes each event to {@code visitor} until it returns false. */
   void visitEvents(Predicate<Event> visitor) {
-    visitBlocks(
-        payload -> {
-          EventDecoder decoder = new EventDecoder(payload);
-          while (decoder.readNextEvent()) {
-            if (!visitor.test(decoder.getEvent())) {
-              return false;
-            }
-          }
-          return true;
-        });
+    visitBlocks(payload -> visitEvents(payload, visitor));
+  }
+
+  /** As above, for one block. Returns false if {@code visitor} has. */
+  static boolean visitEvents(byte[] payload, Predicate<Event> visitor) {
+    EventDecoder decoder = new EventDecoder(payload);
+    while (decoder.readNextEvent()) {
+      if (!visitor.test(decoder.getEvent())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Runs {@link EventDecoder#visitRequests} on the first block. */

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.cluster.history.Bust;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.column.WordReader;
@@ -24,6 +25,7 @@ final class BlockUnpacker implements EventDecoder.Body {
   private final ClockField clockTime = new ClockField();
   private final ClientOrderId soughtId = new ClientOrderId();
   private final IntArrayList foundHeads = new IntArrayList();
+  private ByteReader busts = new ByteReader();
   // The current head, and its events that have not been read.
   private long kind;
   private int pendingFillCount;
@@ -44,6 +46,7 @@ final class BlockUnpacker implements EventDecoder.Body {
     unpacker.clockHead.readColumn(block);
     unpacker.clockEpoch.readColumn(block);
     unpacker.clockTime.readColumn(block);
+    unpacker.busts = block;
     return unpacker;
   }
 
@@ -137,6 +140,11 @@ final class BlockUnpacker implements EventDecoder.Body {
         event.timeUs = clockTime.readValue();
       }
       readHead();
+      if (EventKinds.isBust(kind)) {
+        expiryPending = false;
+        event.setType(EventType.BUST);
+        event.addBust(Bust.readFrom(busts));
+      }
     }
     event.sequence = sequence;
     return true;

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.cluster.history.Bust;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
@@ -7,6 +8,8 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable holder of one event. A fill or an expiry keeps the request and the order of the event
@@ -55,6 +58,8 @@ final class Event {
   int passiveFirm;
   final ClientOrderId passiveClientOrderId = new ClientOrderId();
   long passiveRemainingQuantity;
+  // Valid for BUST only.
+  private @Nullable Bust bust;
 
   EventType getType() {
     return TYPES[typeOrdinal];
@@ -152,6 +157,16 @@ final class Event {
   void setAuctionBuyer(int instrumentId, int firm, long acceptanceSequence, long remaining) {
     request.setInstrumentId(instrumentId).setFirm(firm);
     setOrder(acceptanceSequence, Side.BUY, 0, 0, remaining);
+  }
+
+  Bust getBust() {
+    return Objects.requireNonNull(bust);
+  }
+
+  void addBust(Bust value) {
+    clearResult();
+    bust = value;
+    fillCount++;
   }
 
   void addFill(long quantity) {

@@ -27,7 +27,7 @@ final class EventDecoder {
 
   private EventDecoder(ByteReader payload) {
     block = payload;
-    version = block.readByte();
+    version = block.readByte() & ~EventFormat.HAS_BUSTS;
     if (version < EventFormat.VARINT_VERSION || version > EventFormat.MASKED_VERSION) {
       FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.MASKED_VERSION);
     }
@@ -69,6 +69,10 @@ final class EventDecoder {
         return;
       }
     }
+  }
+
+  static boolean hasBusts(byte[] payload) {
+    return (payload[0] & EventFormat.HAS_BUSTS) != 0;
   }
 
   int getVersion() {

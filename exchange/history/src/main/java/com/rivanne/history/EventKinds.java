@@ -92,6 +92,17 @@ final class EventKinds {
     return (kind & (1L << EXPIRY_SHIFT)) != 0;
   }
 
+  /**
+   * A bust is padding whose expiry flag adds the second sequence. The block's end has its content.
+   */
+  static long createBustKind() {
+    return addExpiry(createKind(PADDING), CancelCause.UNFILLED);
+  }
+
+  static boolean isBust(long kind) {
+    return getCategory(kind) == PADDING && hasExpiry(kind);
+  }
+
   static CancelCause getExpiryCause(long kind) {
     return CancelCause.fromCode(getDetail(kind) ^ CancelCause.UNFILLED.getCode());
   }

@@ -1,5 +1,8 @@
 package com.rivanne.history;
 
+import com.rivanne.cluster.control.BustTrade;
+import com.rivanne.cluster.history.Bust;
+import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.SequenceGaps.PendingRange;
@@ -30,6 +33,7 @@ public final class EventRecorder {
   private final HistoryKeys keys;
   private final DuplicateDetector duplicates;
   private final Event event = new Event();
+  private final BustTable busts = new BustTable();
   private @Nullable ReportGenerator liveReports;
   private SequenceGaps gaps = SequenceGaps.NONE;
   private long lastSequence;
@@ -307,6 +311,31 @@ public final class EventRecorder {
     if (log.getEncoder().getVersion() < EventFormat.MASKED_VERSION) {
       finishBlock();
     }
+  }
+
+  /** Records the reversal of {@code fill}, with the open quantities of its orders. */
+  public void appendBust(
+      BustedFill fill, BustTrade command, long buyerOpenQuantity, long sellerOpenQuantity) {
+    checkOrderInProgress(false);
+    finishLegacyBlock();
+    startEvent(EventType.BUST);
+    event.addBust(
+        new Bust(
+            event.sequence,
+            event.fillCount + 1,
+            event.epoch,
+            event.timeUs,
+            fill,
+            command.reason(),
+            command.commandId(),
+            buyerOpenQuantity,
+            sellerOpenQuantity));
+    busts.addBust(event.getBust());
+    publishEvent();
+  }
+
+  public BustTable getBusts() {
+    return busts;
   }
 
   private void addFill(long fillSequence, long price, long quantity, Trade.Party passive) {

@@ -1,9 +1,12 @@
 package com.rivanne.history;
 
+import com.rivanne.cluster.history.Bust;
 import com.rivanne.history.column.IdWords;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,7 @@ final class EventRows implements BlockEncoder {
   final ExtensionRows extensions = new ExtensionRows();
   // The index and the amount of each fill that is less than both orders' remainders.
   final LongArrayList shortfalls = new LongArrayList();
+  final List<Bust> busts = new ArrayList<>();
   long[] words;
   long[] clocks = new long[INITIAL_ROW_COUNT * CLOCK_WORDS];
   int clockCount;
@@ -111,6 +115,7 @@ final class EventRows implements BlockEncoder {
     ids.clear();
     extensions.clear();
     shortfalls.clear();
+    busts.clear();
   }
 
   @Override
@@ -143,6 +148,10 @@ final class EventRows implements BlockEncoder {
       case FILL -> writeFill(event);
       case AUCTION_FILL -> writeAuctionFill(event);
       case EXPIRED -> writeExpiry(event);
+      case BUST -> {
+        addHead(EventKinds.createBustKind(), 0, IdWords.EMPTY, event);
+        busts.add(event.getBust());
+      }
       case CANCELLED -> {
         long kind = EventKinds.createKind(EventKinds.REQUEST, event);
         writeOrderChange(

@@ -17,6 +17,10 @@ enum EventType {
    * sequence. Of the request, only the firm, the instrument and the ID are valid.
    */
   AUCTION_FILL(2),
+  /**
+   * The reversal of a fill. Takes the sequence of the buyer's report and then that of the seller's.
+   */
+  BUST(2),
   /** The unfilled remainder of an order did not rest. */
   EXPIRED(1),
   /** Restates the current request at the start of a block, so that each block decodes alone. */
@@ -36,7 +40,7 @@ enum EventType {
   boolean startsRequest() {
     return switch (this) {
       case ACCEPTED, REPLACED, CANCELLED, MASS_CANCELLED, REJECTED -> true;
-      case FILL, AUCTION_FILL, EXPIRED, CONTINUATION, GAP, PADDING -> false;
+      case FILL, AUCTION_FILL, BUST, EXPIRED, CONTINUATION, GAP, PADDING -> false;
     };
   }
 

@@ -1,12 +1,15 @@
 package com.rivanne.history;
 
+import com.rivanne.cluster.history.Bust;
+import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.history.FillCodec;
 import com.rivanne.cluster.history.FillsPage;
 import com.rivanne.cluster.history.FillsRequest;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.Side;
 
-/** Collects one page of two-sided fills. Used by one thread at a time. */
+/** Collects one page of two-sided fills and their busts. Used by one thread at a time. */
 final class FillScan {
   private final FillsRequest request;
   private final Fill fill = new Fill();
@@ -23,6 +26,9 @@ final class FillScan {
 
   /** Returns false once the page is complete. */
   boolean visitEvent(Event event) {
+    if (event.getType() == EventType.BUST) {
+      return visitBust(event.getBust());
+    }
     if (event.sequence > request.throughSequence()) {
       return false;
     }
@@ -30,6 +36,7 @@ final class FillScan {
       return true;
     }
     if (event.getType().isFill()
+        && !request.selection().bustsOnly()
         && request
             .selection()
             .includesFill(
@@ -48,6 +55,38 @@ final class FillScan {
     throughSequence = event.getLastSequence();
     throughEpoch = event.epoch;
     return rows.getLength() < request.maxRowBytes();
+  }
+
+  /** Returns false once the page is complete. */
+  boolean visitBust(Bust bust) {
+    if (bust.reportSequence() > request.throughSequence()) {
+      return false;
+    }
+    long lastSequence = bust.getReportSequence(Side.SELL);
+    if (lastSequence > request.afterSequence()) {
+      BustedFill busted = bust.fill();
+      if (request
+          .selection()
+          .includesFill(busted.instrumentId(), busted.buyer().firm(), busted.seller().firm())) {
+        fill.setBust(bust);
+        codec.writeFill(rows, fill);
+      }
+      throughSequence = lastSequence;
+      throughEpoch = bust.epoch();
+    }
+    return rows.getLength() < request.maxRowBytes();
+  }
+
+  /**
+   * For a scan that has skipped only unselected events, of a history that ends at {@code
+   * lastSequence}.
+   */
+  FillsPage createPageThrough(long lastSequence) {
+    if (rows.getLength() < request.maxRowBytes()) {
+      throughSequence =
+          Math.max(throughSequence, Math.min(lastSequence, request.throughSequence()));
+    }
+    return createPage();
   }
 
   FillsPage createPage() {

@@ -220,6 +220,7 @@ public final class HistoryDays {
   private void applyArchivedDay() {
     log.setFirstBlockNumber(dayEnds.getArchivedEnd().endBlock());
     archivedIds.archiveThrough(getArchivedDay());
+    recorder.getBusts().removeThroughSequence(getArchivedSequence());
     getInstrumentIdBounds().archiveThrough(getArchivedDay());
   }
 }

@@ -1,6 +1,7 @@
 package com.rivanne.history;
 
 import com.rivanne.cluster.history.BlocksRequest;
+import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.cluster.history.DigestPage;
 import com.rivanne.cluster.history.DigestRequest;
 import com.rivanne.cluster.history.FillsPage;
@@ -319,6 +320,10 @@ public final class HistoryReader {
       callback.accept(new FillsPage(position, days.getArchivedEpoch(), new byte[0]));
       return;
     }
+    if (request.selection().bustsOnly()) {
+      callback.accept(recorder.getBusts().readPage(request, recorder.getLastSequence()));
+      return;
+    }
     FillScan scan = new FillScan(request);
     if (request.afterSequence() >= recorder.getLastSequence()) {
       callback.accept(scan.createPage());
@@ -329,6 +334,36 @@ public final class HistoryReader {
         workers.operatorWorker,
         () -> range.visitEvents(scan::visitEvent),
         () -> callback.accept(scan.createPage()));
+  }
+
+  /**
+   * Finds a fill of the open day, or null if that day does not have it or has been archived since.
+   */
+  public void findOpenDayFill(
+      int instrumentId, long fillSequence, Consumer<@Nullable BustedFill> callback) {
+    long firstBlock = days.getDayEnds().getEnds().getLast().endBlock();
+    continueSearch(
+        new FillSearch(
+            shard,
+            days.getOpenDay(),
+            instrumentId,
+            fillSequence,
+            firstBlock,
+            log.getOpenBlockNumber()),
+        callback);
+  }
+
+  /** Lets other reads run between the steps. */
+  private void continueSearch(FillSearch search, Consumer<@Nullable BustedFill> callback) {
+    if (search.isOver() || search.getNextBlock() < log.getFirstBlockNumber()) {
+      callback.accept(search.getResult());
+      return;
+    }
+    BlockRange range = log.captureRange(search.getNextBlock(), config.maxWorkerScanBlockCount());
+    workers.runTask(
+        workers.operatorWorker,
+        () -> search.searchBlocks(range),
+        () -> continueSearch(search, callback));
   }
 
   /** Digests one page of the event log. */

@@ -58,7 +58,8 @@ final class LegacyBlockEncoder implements BlockEncoder {
     switch (event.getType()) {
       case ACCEPTED -> writeRequest(event.request);
       case FILL -> writeFillFields(event);
-      case AUCTION_FILL -> throw new IllegalStateException("a varint block has no auction fill");
+      case AUCTION_FILL, BUST ->
+          throw new IllegalStateException("a varint block has no " + event.getType());
       case GAP -> block.writeByte(EventFormat.GAP_TAG);
       case PADDING -> block.writeByte(EventFormat.PADDING_TAG);
       case EXPIRED ->

@@ -1,7 +1,10 @@
 package com.rivanne.history;
 
+import com.rivanne.cluster.history.Bust;
+import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.cluster.shard.ReportRows;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.ReportKind;
@@ -59,6 +62,9 @@ final class ReportGenerator {
       emitFill(event, AGGRESSIVE_FILLS[side], PASSIVE_FILLS[side]);
     } else if (type == EventType.AUCTION_FILL) {
       emitFill(event, AUCTION_BUY, AUCTION_SELL);
+    } else if (type == EventType.BUST) {
+      emitBust(event.getBust(), Side.BUY);
+      emitBust(event.getBust(), Side.SELL);
     } else if (event.sequence > throughSequence) {
       if (type == EventType.ACCEPTED) {
         emitOrderEvent(event, ReportKind.ACCEPTED);
@@ -107,6 +113,23 @@ final class ReportGenerator {
           event.passiveClientOrderId);
       rows.setEvent(event.sequence + 1, event.epoch, event.timeUs);
       endFill(rows, event, event.passiveRemainingQuantity);
+    }
+  }
+
+  private void emitBust(Bust bust, Side side) {
+    BustedFill fill = bust.fill();
+    BustedFill.Party party = fill.getParty(side);
+    ReportRows rows = beginFill(bust.getReportSequence(side), party.firm());
+    if (rows != null) {
+      rows.appendReport(
+          new ExecutionReport().setBust().setSide(side).getAttributes(),
+          party.firm(),
+          fill.instrumentId(),
+          party.orderId(),
+          ClientOrderId.of(party.clientOrderId()));
+      rows.setEvent(bust.getReportSequence(side), bust.epoch(), bust.timeUs());
+      rows.setAmounts(fill.price(), fill.quantity(), party.reportSequence(), fill.sequence());
+      target.endReport(rows);
     }
   }
 

@@ -35,8 +35,14 @@ public final class StoredEvents {
         range.findLastBlock(
             block -> new EventDecoder(block).getNextSequence() <= request.afterSequence() + 1);
     FillScan scan = new FillScan(request);
-    new BlockRange(blocks, firstBlock, range.getEndBlock(), List.of())
-        .visitEvents(scan::visitEvent);
+    BlockRange remainder = new BlockRange(blocks, firstBlock, range.getEndBlock(), List.of());
+    if (request.selection().bustsOnly()) {
+      remainder.visitBlocks(
+          block ->
+              !EventDecoder.hasBusts(block) || BlockRange.visitEvents(block, scan::visitEvent));
+      return scan.createPageThrough(request.throughSequence());
+    }
+    remainder.visitEvents(scan::visitEvent);
     return scan.createPage();
   }
 }

@@ -1,6 +1,7 @@
 package com.rivanne.matching;
 
 import com.rivanne.cluster.control.AuctionCommand;
+import com.rivanne.cluster.control.BustTrade;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
@@ -16,6 +17,7 @@ import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.auction.Auctions;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
@@ -109,6 +111,7 @@ public final class CommandProcessor {
           case ImportRejections command -> importRejections(command);
           case ExpireSessions command -> expireSessions(command);
           case RevokeTokens command -> revokeTokens(command);
+          case BustTrade _ -> throw new MalformedDataException("a bust is logged without its fill");
         };
     if (cancelledCount == BulkCanceller.SUSPENDED) {
       return false;

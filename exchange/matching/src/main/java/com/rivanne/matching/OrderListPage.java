@@ -99,7 +99,8 @@ final class OrderListPage implements ReportSink {
   /** A report gives absolute values, so it may be applied to an order that already reflects it. */
   @Override
   public void onReport(ExecutionReport report) {
-    if (report.getSequence() > start.throughSequence()
+    if (report.isBust()
+        || report.getSequence() > start.throughSequence()
         || !includesInstrument(report.getInstrumentId())) {
       return;
     }

@@ -10,6 +10,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.wire.OrderDetails;
 import com.rivanne.protocol.wire.OrderTerms;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
@@ -17,6 +18,7 @@ import com.rivanne.protocol.wire.QueryResult.Match;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -73,6 +75,23 @@ public final class OrderQueries {
     if (watch != null) {
       watch.latestId.copyFrom(clientOrderId);
     }
+  }
+
+  /**
+   * Returns the state in which a bust found a live order, since the bust's report does not state
+   * it.
+   */
+  private static Match restateAtBust(Match latest, OrderDetails details, long openQuantity) {
+    long timeUs = Objects.requireNonNull(latest.terms()).timeUs();
+    return new Match(
+        latest.instrumentId(),
+        latest.orderId(),
+        OrderStatus.LIVE,
+        Reason.NONE,
+        details.quantity() - openQuantity,
+        latest.tradingDay(),
+        new OrderTerms(details.side(), details.price(), openQuantity, timeUs, CancelCause.NONE),
+        details);
   }
 
   /** Tracks the changes of an order that the running searches of the history cannot see. */
@@ -309,6 +328,16 @@ public final class OrderQueries {
           match.orderId(),
           query.detailSequence(),
           details -> {
+            long openQuantity =
+                history
+                    .getRecorder()
+                    .getBusts()
+                    .findOpenQuantity(match.orderId(), query.detailSequence());
+            if (details != null && openQuantity > 0) {
+              matches.add(restateAtBust(match, details, openQuantity));
+              finishLookup();
+              return;
+            }
             // Passive fills are not indexed, so the sequence of the last one is not known.
             boolean endsWithPassiveFill =
                 details != null

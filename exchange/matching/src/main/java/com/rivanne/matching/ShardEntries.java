@@ -1,7 +1,9 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.control.BustTrade;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.codec.ByteReader;
@@ -38,6 +40,7 @@ import java.util.List;
  *       | 17 timeUs:varint lastSequence:varint openDay:varint
  *       | 18 referenceRejection
  *       | 19 flags:u8 fillEpoch:varint rows
+ *       | 20 bustTrade bustedFill
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -77,7 +80,8 @@ public final class ShardEntries {
     SET_OPEN_SHIFT,
     RESET_UNUSED_TIME,
     REJECTION,
-    REQUEST_ROWS
+    REQUEST_ROWS,
+    BUST
   }
 
   private ShardEntries() {}
@@ -151,6 +155,14 @@ public final class ShardEntries {
     ByteWriter entry = beginEntry(Type.COMMAND, 0);
     entry.writeSignedVarLong(expectedRevision);
     command.writeTo(entry);
+    return entry.toByteArray();
+  }
+
+  /** Encodes the reversal of {@code fill}, which {@code command} names. Needs cluster version 5. */
+  public static byte[] encodeBust(BustTrade command, BustedFill fill) {
+    ByteWriter entry = beginEntry(Type.BUST, 0);
+    command.writeTo(entry);
+    fill.writeTo(entry);
     return entry.toByteArray();
   }
 

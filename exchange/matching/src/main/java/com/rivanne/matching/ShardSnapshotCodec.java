@@ -44,6 +44,7 @@ final class ShardSnapshotCodec {
     var idBounds = shard.history.getDays().getInstrumentIdBounds();
     var transactTimes = shard.history.getDays().getTransactTimes();
     var idReuseDays = days.getIdReuseDays();
+    var busts = shard.history.getRecorder().getBusts();
     var premature = days.getPrematureRequests();
     var usedIds = days.getUsedIdRejections();
     return List.of(
@@ -68,6 +69,7 @@ final class ShardSnapshotCodec {
         new Section("id-bounds", idBounds::captureState, idBounds::restoreState),
         new Section("id-reuse-days", idReuseDays::captureState, idReuseDays::restoreState),
         new Section("transact-times", transactTimes::captureState, transactTimes::restoreState),
+        new Section("busts", busts::captureState, busts::restoreState),
         new Section("clock", shard.clock::captureState, shard.clock::restoreState),
         createEagerSection("hash-key", shard.history::writeHashKey, shard.history::restoreHashKey),
         createEagerSection(

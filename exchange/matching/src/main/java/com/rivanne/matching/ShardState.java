@@ -33,6 +33,7 @@ public final class ShardState {
   private final UnlistedInstruments unlistedInstruments;
   private final BookPreloader bookPreloader;
   private final BatchApplier batchApplier;
+  private final TradeBuster buster;
   // Empty unless the current entry has verdicts.
   private final ByteReader verdicts = new ByteReader();
   private final long hashSeed;
@@ -55,6 +56,7 @@ public final class ShardState {
             ? new ShardComponents(history, new ShardEpochs(), hashSeed)
             : ShardSnapshotCodec.restoreSnapshot(history, snapshot, hashSeed);
     admission = new RequestAdmission(shard);
+    buster = new TradeBuster(shard);
     unlistedInstruments =
         new UnlistedInstruments(shard.referenceRejections, shard.commands, shard.days);
     bookPreloader =
@@ -127,6 +129,10 @@ public final class ShardState {
   /** Returns the auctions, only to read. */
   public Auctions getAuctions() {
     return shard.auctions;
+  }
+
+  public TradeBuster getBuster() {
+    return buster;
   }
 
   public RevocationTable getRevocations() {
@@ -212,6 +218,7 @@ public final class ShardState {
         }
       }
       case FENCE_CUTS -> shard.epochs.raiseMinLedgerTerm(entry.readVarLong());
+      case BUST -> buster.applyEntry(entry);
       case SKIP_SEQUENCES -> shard.history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> shard.checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case REJECTION -> unlistedInstruments.applyRejection(ReferenceRejection.readFrom(entry));

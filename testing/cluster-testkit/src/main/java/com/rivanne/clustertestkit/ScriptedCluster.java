@@ -280,6 +280,7 @@ public final class ScriptedCluster {
       ByteWriter rows = new ByteWriter();
       FillCodec codec = new FillCodec(request.selection().includeClientOrderIds());
       page.stream()
+          .filter(fill -> !request.selection().bustsOnly() || fill.getBust() != null)
           .filter(
               fill ->
                   request

@@ -8,6 +8,7 @@ import java.util.List;
  * @param firstEpoch the first epoch covered; earlier ones are archived
  * @param settledEpoch the last epoch covered
  * @param settledFillCount fills from which epochs were recomputed
+ * @param settledBustCount reversals of such fills in those epochs
  * @param unsettledFillCount later fills, which were checked only for gaps
  * @param rowCount ledger rows that were compared
  * @param replicaCount replicas that were read in full
@@ -17,6 +18,7 @@ public record AuditReport(
     long firstEpoch,
     long settledEpoch,
     long settledFillCount,
+    long settledBustCount,
     long unsettledFillCount,
     long rowCount,
     int replicaCount,

@@ -16,6 +16,7 @@ final class AuditResults {
   private long firstEpoch = 1;
   private long settledEpoch;
   private long settledFillCount;
+  private long settledBustCount;
   private long unsettledFillCount;
   private long rowCount;
   private int replicaCount;
@@ -40,6 +41,11 @@ final class AuditResults {
     rowCount += epochRowCount;
   }
 
+  /** {@link #countEpoch} counts the bust as a fill too. */
+  synchronized void countSettledBust() {
+    settledBustCount++;
+  }
+
   synchronized void countUnsettledFills(long fillCount) {
     unsettledFillCount += fillCount;
   }
@@ -52,7 +58,8 @@ final class AuditResults {
     return new AuditReport(
         firstEpoch,
         settledEpoch,
-        settledFillCount,
+        settledFillCount - settledBustCount,
+        settledBustCount,
         unsettledFillCount,
         rowCount,
         replicaCount,

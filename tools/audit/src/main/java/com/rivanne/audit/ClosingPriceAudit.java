@@ -22,17 +22,23 @@ final class ClosingPriceAudit {
   // Indexed by instrument ID.
   private final long[] lastPrices;
   private final boolean[] hasAuctionAtClosingPrice;
+  private final boolean[] hasBust;
 
   ClosingPriceAudit(List<InstrumentConfig> instruments, List<InstrumentClose> closes) {
     this.instruments = instruments;
     closes.forEach(close -> closesById.put(close.instrumentId(), close.close()));
     lastPrices = new long[instruments.size()];
     hasAuctionAtClosingPrice = new boolean[instruments.size()];
+    hasBust = new boolean[instruments.size()];
   }
 
-  /** The instrument of {@code fill} must be listed. */
+  /** Takes a bust or an unbusted trade, whose instrument must be listed. */
   void addFill(Fill fill) {
     int instrumentId = fill.getInstrumentId();
+    if (fill.getBust() != null) {
+      hasBust[instrumentId] = true;
+      return;
+    }
     lastPrices[instrumentId] = fill.getPrice();
     if (fill.getAggressorSide() == null) {
       ClosingPrice close = closesById.get(instrumentId);
@@ -70,7 +76,8 @@ final class ClosingPriceAudit {
     return switch (close.source()) {
       case AUCTION -> hasAuctionAtClosingPrice[instrumentId];
       // At the first close after an upgrade, the last trade can be of an earlier day.
-      case LAST_TRADE -> !hasTraded || lastPrices[instrumentId] == close.price();
+      case LAST_TRADE ->
+          (!hasTraded && !hasBust[instrumentId]) || lastPrices[instrumentId] == close.price();
       case PREVIOUS_CLOSE -> !hasTraded;
     };
   }

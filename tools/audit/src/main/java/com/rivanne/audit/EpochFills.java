@@ -41,8 +41,8 @@ final class EpochFills {
     if (length == values.length) {
       values = Arrays.copyOf(values, 2 * length);
     }
-    values[length++] = Changes.createKey(fill.getFirm(Side.BUY), fill.getInstrumentId());
-    values[length++] = Changes.createKey(fill.getFirm(Side.SELL), fill.getInstrumentId());
+    values[length++] = Changes.createKey(fill.getSettlingFirm(Side.BUY), fill.getInstrumentId());
+    values[length++] = Changes.createKey(fill.getSettlingFirm(Side.SELL), fill.getInstrumentId());
     values[length++] = fill.getQuantity();
     values[length++] = Math.multiplyExact(fill.getPrice(), fill.getQuantity());
   }

@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 final class RangeAudit {
   private static final FillSelection ALL_FILLS =
       new FillSelection(FillSelection.ANY, FillSelection.ANY, false);
+  private static final FillSelection ALL_BUSTS =
+      FillSelection.ofBusts(FillSelection.ANY, FillSelection.ANY);
   // Includes unconfigured firms, whose rows would be differences.
   private static final FirmSet ALL_FIRMS = FirmSet.ofRange(1, Integer.MAX_VALUE - 1);
 
@@ -48,7 +50,10 @@ final class RangeAudit {
     results.setEpochs(previousDay.closeEpoch() + 1, lastEpoch);
   }
 
-  /** {@code fillListener} gets each fill of a listed instrument, in the order of its shard. */
+  /**
+   * {@code fillListener} gets each bust and each unbusted trade of a listed instrument, in the
+   * order of its shard.
+   */
   List<CompletableFuture<ShardAudit>> openShards(Consumer<Fill> fillListener) {
     return IntStream.range(0, source.getShardCount())
         .mapToObj(source::getShard)
@@ -103,6 +108,12 @@ final class RangeAudit {
                   head,
                   results,
                   fillListener);
+            })
+        .thenCompose(
+            audit -> {
+              FillCursor cursor = new FillCursor(shard, ALL_BUSTS, executor);
+              cursor.setBounds(audit.getStart(), audit.getHead());
+              return audit.readBusts(cursor).thenApply(_ -> audit);
             });
   }
 

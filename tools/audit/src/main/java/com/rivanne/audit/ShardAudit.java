@@ -1,6 +1,7 @@
 package com.rivanne.audit;
 
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.history.Bust;
 import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.history.ShardHead;
 import com.rivanne.operator.read.FillCursor;
@@ -23,6 +24,7 @@ final class ShardAudit {
   private final AuditResults results;
   private final Consumer<Fill> fillListener;
   private final long[] lastSequenceByInstrument;
+  private final BustAudit busts = new BustAudit(this::addDifference);
   private long lastFillNumber;
   private long lastEpoch;
   private long lastMissingEpoch = -1;
@@ -58,6 +60,11 @@ final class ShardAudit {
     return head;
   }
 
+  /** Call first, with a cursor over the busts from the start to the head. */
+  CompletableFuture<Void> readBusts(FillCursor bustCursor) {
+    return bustCursor.readThroughEpoch(FillCursor.NO_EPOCH, busts::addListedBust);
+  }
+
   /**
    * Reads on through {@code throughEpoch}, and returns the fills of {@code ledgerEpochs}. A fill of
    * any other epoch is a difference.
@@ -79,13 +86,10 @@ final class ShardAudit {
               + settledEpoch);
     }
     return readSettledFills(settledEpoch, Set.of())
-        .thenCompose(
-            _ -> {
-              results.countUnsettledFills(head.fillCount() - lastFillNumber);
-              return cursor.readThroughEpoch(FillCursor.NO_EPOCH, this::verifyPosition);
-            })
+        .thenCompose(_ -> cursor.readThroughEpoch(FillCursor.NO_EPOCH, this::verifyUnsettledFill))
         .thenRun(
             () -> {
+              busts.reportMissingBusts();
               if (lastFillNumber != head.fillCount()) {
                 addDifference(
                     "the history ends at fill "
@@ -110,6 +114,14 @@ final class ShardAudit {
       groups.add(new EpochFills(shard, epoch, fill.getFillNumber()));
     }
     groups.getLast().addFill(fill);
+    if (fill.getBust() != null) {
+      results.countSettledBust();
+    }
+  }
+
+  private void verifyUnsettledFill(Fill fill) {
+    verifyPosition(fill);
+    results.countUnsettledFills(fill.getBust() == null ? 1 : 0);
   }
 
   private void verifyPosition(Fill fill) {
@@ -130,6 +142,12 @@ final class ShardAudit {
               + ", which is not on this shard");
       return;
     }
+    Bust bust = fill.getBust();
+    if (bust != null) {
+      busts.checkBust(bust);
+      fillListener.accept(fill);
+      return;
+    }
     long lastSequence = lastSequenceByInstrument[instrumentId];
     boolean followsArchivedFills = lastSequence == 0 && start.fillCount() > 0;
     if (fill.getFillSequence() != lastSequence + 1 && !followsArchivedFills) {
@@ -139,7 +157,9 @@ final class ShardAudit {
                   fill.getFillSequence(), instruments.get(instrumentId).symbol(), lastSequence));
     }
     lastSequenceByInstrument[instrumentId] = fill.getFillSequence();
-    fillListener.accept(fill);
+    if (!busts.checkTrade(fill)) {
+      fillListener.accept(fill);
+    }
   }
 
   private void addDifference(String description) {

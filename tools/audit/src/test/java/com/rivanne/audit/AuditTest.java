@@ -46,7 +46,7 @@ class AuditTest {
   void shouldPassAConsistentCluster() {
     AuditReport report = runAudit();
 
-    assertThat(report).isEqualTo(new AuditReport(1, 10, 4, 1, 8, 9, 0, 0, List.of()));
+    assertThat(report).isEqualTo(new AuditReport(1, 10, 4, 0, 1, 8, 9, 0, 0, List.of()));
     assertThat(report.isPassed()).isTrue();
   }
 

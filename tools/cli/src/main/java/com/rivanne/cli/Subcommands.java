@@ -14,6 +14,7 @@ import com.rivanne.cli.history.AuditCommand;
 import com.rivanne.cli.history.FillsCommand;
 import com.rivanne.cli.history.NetsCommand;
 import com.rivanne.cli.history.StatementCommand;
+import com.rivanne.cli.history.TradeCommand;
 import com.rivanne.cli.load.JoinLoadCommand;
 import com.rivanne.cli.load.LoadCommand;
 import com.rivanne.cli.local.DownCommand;
@@ -59,6 +60,7 @@ final class Subcommands {
           ReplayCommand.class,
           BookCommand.class,
           FillsCommand.class,
+          TradeCommand.class,
           NetsCommand.class,
           StatementCommand.class,
           DayListCommand.class,

@@ -140,6 +140,11 @@ final class LoadConnection implements SessionListener {
   }
 
   @Override
+  public void onBust(ExecutionReport bust) {
+    context.verifier().addBust(bust);
+  }
+
+  @Override
   public void onProgress(int shard, long openEpoch) {
     openEpochByShard[shard] = Math.max(openEpochByShard[shard], openEpoch);
     recordOpenEpoch(openEpoch);

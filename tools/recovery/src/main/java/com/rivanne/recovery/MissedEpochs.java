@@ -145,8 +145,8 @@ final class MissedEpochs {
               fill ->
                   sealer.addFill(
                       fill.getInstrumentId(),
-                      fill.getFirm(Side.BUY),
-                      fill.getFirm(Side.SELL),
+                      fill.getSettlingFirm(Side.BUY),
+                      fill.getSettlingFirm(Side.SELL),
                       fill.getPrice(),
                       fill.getQuantity()))
           .thenApply(

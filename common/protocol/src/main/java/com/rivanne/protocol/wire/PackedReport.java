@@ -116,8 +116,9 @@ public final class PackedReport {
     return firm;
   }
 
+  /** Returns true also for the bust of a fill, which is of the same topic. */
   public static boolean isFillAt(byte[] bytes, int offset) {
-    return ExecutionReport.isFill(bytes[offset + ATTRIBUTES_OFFSET]);
+    return ExecutionReport.isFillOrBust(bytes[offset + ATTRIBUTES_OFFSET]);
   }
 
   public static long getEpochAt(byte[] bytes, int offset) {
@@ -146,6 +147,10 @@ public final class PackedReport {
 
   public ReportKind getKind() {
     return report.getKind();
+  }
+
+  public boolean isBust() {
+    return report.isBust();
   }
 
   public boolean isAuctionFill() {

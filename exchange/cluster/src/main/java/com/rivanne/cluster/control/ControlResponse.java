@@ -8,13 +8,19 @@ import com.rivanne.protocol.ReferenceRejection;
 import java.util.List;
 
 /** The answer to a {@link ControlRequest}, in the version of that request. */
-public sealed interface ControlResponse {
+public sealed interface ControlResponse
+    permits BustOutcome,
+        ControlResponse.Outcome,
+        ControlResponse.RejectionPage,
+        ControlResponse.ClosingPrices,
+        ControlResponse.Refusal {
   void writeTo(ByteWriter frame);
 
   static ControlResponse readFrom(ByteReader frame) {
     int type = frame.readByte();
     return switch (type) {
       case Refusal.TYPE -> new Refusal(frame.readString());
+      case BustOutcome.TYPE -> BustOutcome.readFrom(frame);
       case Outcome.TYPE ->
           new Outcome(
               frame.readBoolean(),

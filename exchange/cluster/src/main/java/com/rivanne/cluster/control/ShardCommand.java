@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface ShardCommand
     permits AuctionCommand,
+        BustTrade,
         ShardCommand.SetHalted,
         ShardCommand.SetFirmControl,
         ShardCommand.ExtendListing,
@@ -32,6 +33,7 @@ public sealed interface ShardCommand
     int type = reader.readByte();
     try {
       return switch (type) {
+        case BustTrade.TYPE -> BustTrade.readFrom(reader);
         case SetHalted.TYPE ->
             new SetHalted(ListCodec.readList(reader, ByteReader::readVarInt), reader.readBoolean());
         case SetFirmControl.TYPE ->

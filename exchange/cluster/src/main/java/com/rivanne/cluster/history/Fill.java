@@ -5,7 +5,8 @@ import com.rivanne.protocol.Side;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable holder of one trade with both of its sides. Only operators see it. Not thread-safe.
+ * A reusable holder of one trade with both of its sides, or of its {@link #getBust bust}. Only
+ * operators see it. Not thread-safe.
  */
 public final class Fill {
   private final int[] firmBySide = new int[2];
@@ -18,6 +19,7 @@ public final class Fill {
   private long price;
   private long quantity;
   private @Nullable Side aggressorSide = Side.BUY;
+  private @Nullable Bust bust;
 
   /** Returns the number of the fill within its shard, from 1. */
   public long getFillNumber() {
@@ -74,6 +76,7 @@ public final class Fill {
     this.epoch = epoch;
     this.instrumentId = instrumentId;
     this.fillSequence = fillSequence;
+    bust = null;
   }
 
   public void setTrade(long price, long quantity, @Nullable Side aggressorSide) {
@@ -85,5 +88,30 @@ public final class Fill {
   public void setParty(Side side, int firm, ClientOrderId clientOrderId) {
     firmBySide[side.getCode()] = firm;
     clientOrderIdBySide[side.getCode()].copyFrom(clientOrderId);
+  }
+
+  /**
+   * Returns null for a trade. Otherwise this is the reversal of an earlier trade, with that trade's
+   * sequence, terms and parties, but its own number, epoch and time.
+   */
+  public @Nullable Bust getBust() {
+    return bust;
+  }
+
+  /** Returns the firm that settles as {@code side}, which a bust exchanges with the other. */
+  public int getSettlingFirm(Side side) {
+    return getFirm(bust == null ? side : side.getOpposite());
+  }
+
+  public void setBust(Bust value) {
+    BustedFill fill = value.fill();
+    setPosition(value.fillNumber(), value.epoch(), fill.instrumentId(), fill.sequence());
+    setTimeUs(value.timeUs());
+    setTrade(fill.price(), fill.quantity(), null);
+    for (Side side : Side.values()) {
+      BustedFill.Party party = fill.getParty(side);
+      setParty(side, party.firm(), ClientOrderId.of(party.clientOrderId()));
+    }
+    bust = value;
   }
 }

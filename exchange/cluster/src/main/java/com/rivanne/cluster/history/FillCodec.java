@@ -12,6 +12,8 @@ import com.rivanne.protocol.Side;
 public final class FillCodec {
   // Precedes the price of an auction's fill. No price has this value.
   private static final long NO_AGGRESSOR = 0;
+  // Precedes a Bust. The row of a trade starts with the rise of the fill number.
+  private static final long BUST_MARKER = 0;
 
   private final boolean includeClientOrderIds;
   private final ClientOrderId clientOrderId = new ClientOrderId();
@@ -24,6 +26,12 @@ public final class FillCodec {
   }
 
   public void writeFill(ByteWriter rows, Fill fill) {
+    Bust bust = fill.getBust();
+    if (bust != null) {
+      rows.writeVarLong(BUST_MARKER);
+      bust.writeTo(rows);
+      return;
+    }
     rows.writeVarLong(fill.getFillNumber() - fillNumber);
     Side aggressorSide = fill.getAggressorSide();
     rows.writeVarLong(((fill.getEpoch() - epoch) << 1) | (aggressorSide == Side.SELL ? 1 : 0));
@@ -43,7 +51,12 @@ public final class FillCodec {
   }
 
   public void readFill(ByteReader rows, Fill fill) {
-    fillNumber += rows.readVarLong();
+    long numberChange = rows.readVarLong();
+    if (numberChange == BUST_MARKER) {
+      fill.setBust(Bust.readFrom(rows));
+      return;
+    }
+    fillNumber += numberChange;
     long epochDeltaAndSide = rows.readVarLong();
     epoch += epochDeltaAndSide >> 1;
     timeUs += rows.readVarLong();

@@ -30,7 +30,8 @@ public record FillsRequest(
         shard,
         frame.readVarLong(),
         frame.readVarLong(),
-        new FillSelection(frame.readInt(), frame.readInt(), frame.readBoolean()),
+        new FillSelection(
+            frame.readInt(), frame.readInt(), frame.readBoolean(), frame.readBoolean()),
         frame.readVarInt());
   }
 
@@ -42,6 +43,7 @@ public record FillsRequest(
     frame.writeInt(selection.instrumentId());
     frame.writeInt(selection.firm());
     frame.writeBoolean(selection.includeClientOrderIds());
+    frame.writeBoolean(selection.bustsOnly());
     frame.writeVarInt(maxRowBytes);
   }
 }

@@ -10,6 +10,7 @@ import com.rivanne.protocol.Timestamps;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecID;
+import quickfix.field.ExecRefID;
 import quickfix.field.ExecType;
 import quickfix.field.LastLiquidityInd;
 import quickfix.field.LastPx;
@@ -38,9 +39,7 @@ public final class ExecutionReports {
       ExecutionReport report, TrackedOrder order, String previousId, String cancelId) {
     Message message = Fields.createMessage(MsgType.EXECUTION_REPORT);
     order.writeTo(message);
-    long execId =
-        OrderIds.createOrderId(OrderIds.getShard(report.getOrderId()), report.getSequence());
-    message.setString(ExecID.FIELD, Long.toString(execId));
+    message.setString(ExecID.FIELD, formatExecId(report, report.getSequence()));
     Fields.writeTransactTime(message, Timestamps.toInstant(report.getTimeUs()));
     switch (report.getKind()) {
       case ACCEPTED -> message.setChar(ExecType.FIELD, ExecType.NEW);
@@ -79,14 +78,22 @@ public final class ExecutionReports {
     }
   }
 
+  private static String formatExecId(ExecutionReport report, long reportSequence) {
+    return Long.toString(
+        OrderIds.createOrderId(OrderIds.getShard(report.getOrderId()), reportSequence));
+  }
+
   private static void writeFill(Message message, ExecutionReport fill) {
-    message.setChar(ExecType.FIELD, ExecType.TRADE);
+    message.setChar(ExecType.FIELD, fill.isBust() ? ExecType.TRADE_CANCEL : ExecType.TRADE);
     message.setString(LastPx.FIELD, Prices.formatUnits(fill.getPrice()));
     message.setString(LastQty.FIELD, Long.toString(fill.getQuantity()));
     message.setString(SecondaryExecID.FIELD, Long.toString(fill.getFillSequence()));
     message.setString(TradingSessionSubID.FIELD, Long.toString(fill.getEpoch()));
-    // FIX 4.4 has no value for an auction.
-    if (!fill.isAuctionFill()) {
+    if (fill.isBust()) {
+      message.setString(ExecRefID.FIELD, formatExecId(fill, fill.getBustedReportSequence()));
+    } else if (!fill.isAuctionFill()) {
+      // FIX 4.4 has no value for an auction.
+
       message.setInt(
           LastLiquidityInd.FIELD,
           fill.isAggressor()

@@ -9,12 +9,13 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
-import com.rivanne.protocol.wire.OrderDetails;
 import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.QueryResult;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -256,16 +257,35 @@ public final class ReportRelay {
             ? report.getKind() != ReportKind.ACCEPTED
             : requested && cancels == null && recoveringShards.get(shard);
     if (order == null) {
-      String symbol = stream.getLogon().referenceData().getSymbol(report.getInstrumentId());
-      order = new TrackedOrder(report.getOrderId(), report.getFirm(), symbol);
+      order = createOrder(report);
     }
     orders.putOrder(report.getOrderId(), order, report.getRemainingQuantity() > 0);
-    QueuedReport queued =
-        new QueuedReport(new ExecutionReport().copyFrom(report), order, needsDetails, cancels);
+    receivedCount++;
+    enqueueReport(
+        new QueuedReport(new ExecutionReport().copyFrom(report), order, needsDetails, cancels));
+  }
+
+  /** A bust changes no order, so an unknown one does not enter the cache. */
+  public void onBust(ExecutionReport bust) {
+    TrackedOrder order = orders.findOrder(bust.getOrderId());
+    enqueueReport(
+        new QueuedReport(
+            new ExecutionReport().copyFrom(bust),
+            order == null ? createOrder(bust) : order,
+            order == null,
+            null));
+  }
+
+  private TrackedOrder createOrder(ExecutionReport report) {
+    String symbol = stream.getLogon().referenceData().getSymbol(report.getInstrumentId());
+    return new TrackedOrder(report.getOrderId(), report.getFirm(), symbol);
+  }
+
+  private void enqueueReport(QueuedReport queued) {
+    int shard = OrderIds.getShard(queued.report.getOrderId());
     queuesByShard.get(shard).add(queued);
     queuedCount++;
-    receivedCount++;
-    if (needsDetails) {
+    if (queued.needsDetails) {
       queryDetails(queued);
     }
     drainQueue(shard);
@@ -296,7 +316,7 @@ public final class ReportRelay {
             listener.onFailure(
                 "the history of order " + report.getOrderId() + " is no longer available");
           } else {
-            queued.details = result.matches().getFirst().details();
+            queued.match = result.matches().getFirst();
             drainQueue(OrderIds.getShard(report.getOrderId()));
           }
         });
@@ -312,10 +332,10 @@ public final class ReportRelay {
       String previousId = queued.order.getClientOrderId();
       queued.order.applyReport(report);
       orders.updateKey(queued.order, previousId);
-      if (gate != null) {
+      if (gate != null && !report.isBust()) {
         gate.onOrderChange(queued.order);
       }
-      if (report.getKind() == ReportKind.FILL) {
+      if (report.isFill()) {
         highestFillEpoch = Math.max(highestFillEpoch, report.getEpoch());
       }
       if (report.getSequence() > deliveredSequences[shard]) {
@@ -356,7 +376,7 @@ public final class ReportRelay {
     private final TrackedOrder order;
     private final boolean needsDetails;
     private final OwnCancels.@Nullable Attempts cancels;
-    private @Nullable OrderDetails details;
+    private QueryResult.@Nullable Match match;
 
     QueuedReport(
         ExecutionReport report,
@@ -371,20 +391,22 @@ public final class ReportRelay {
 
     /** Returns false while a query or cancel is pending. Only for an order's oldest report. */
     boolean tryRestorePrecedingState() {
-      if ((needsDetails && details == null)
+      if ((needsDetails && match == null)
           || (cancels != null && !cancels.isDecided(report.getOrderId()))) {
         return false;
       }
-      if (details != null) {
-        order.applyDetails(details);
+      if (match != null && report.isBust()) {
+        order.applyMatch(match);
+      } else if (match != null) {
+        order.applyDetails(Objects.requireNonNull(match.details()));
       }
       order.addFillsBefore(report);
       return true;
     }
 
     String getCancelId() {
-      if (details != null) {
-        return details.cancelClientOrderId();
+      if (match != null && !report.isBust()) {
+        return Objects.requireNonNull(match.details()).cancelClientOrderId();
       }
       return cancels == null ? "" : cancels.getAcceptedId(report.getOrderId());
     }

@@ -57,12 +57,7 @@ public final class TrackedOrder {
 
   public static TrackedOrder fromMatch(QueryResult.Match match, int firm, String symbol) {
     TrackedOrder order = new TrackedOrder(match.orderId(), firm, symbol);
-    OrderDetails details = Objects.requireNonNull(match.details());
-    order.applyDetails(details);
-    order.addRestingFills(match.filledQuantity());
-    order.status = match.status();
-    order.cancelCause = details.cancelCause();
-    order.acceptanceTime = Timestamps.toInstant(Objects.requireNonNull(match.terms()).timeUs());
+    order.applyMatch(match);
     return order;
   }
 
@@ -117,6 +112,15 @@ public final class TrackedOrder {
         && filledQuantity == other.filledQuantity;
   }
 
+  void applyMatch(QueryResult.Match match) {
+    OrderDetails details = Objects.requireNonNull(match.details());
+    applyDetails(details);
+    addRestingFills(match.filledQuantity());
+    status = match.status();
+    cancelCause = details.cancelCause();
+    acceptanceTime = Timestamps.toInstant(Objects.requireNonNull(match.terms()).timeUs());
+  }
+
   void applyDetails(OrderDetails details) {
     clientOrderId = details.clientOrderId();
     side = details.side();
@@ -128,13 +132,16 @@ public final class TrackedOrder {
 
   /** Adds the fills that precede {@code report} but that {@link OrderDetails} omit. */
   void addFillsBefore(ExecutionReport report) {
-    if (report.getKind() == ReportKind.CANCELLED || report.getKind() == ReportKind.FILL) {
+    if (report.getKind() == ReportKind.CANCELLED || report.isFill()) {
       addRestingFills(quantity - report.getRemainingQuantity() - report.getQuantity());
     }
   }
 
   /** Call {@link #addFillsBefore} first. */
   void applyReport(ExecutionReport report) {
+    if (report.isBust()) {
+      return;
+    }
     switch (report.getKind()) {
       case ACCEPTED, REPLACED -> {
         clientOrderId = report.getClientOrderId().toString();

@@ -28,7 +28,11 @@ final class MarketSubscription {
   // An idle shard's leader sends a frame for each epoch.
   private static final int IDLE_FRAMES_PER_PROGRESS = 10;
   private static final Set<MarketEvent.Kind> DEPTH_KINDS =
-      EnumSet.of(MarketEvent.Kind.LEVEL, MarketEvent.Kind.TRADE, MarketEvent.Kind.SNAPSHOT_LEVEL);
+      EnumSet.of(
+          MarketEvent.Kind.LEVEL,
+          MarketEvent.Kind.TRADE,
+          MarketEvent.Kind.BUST,
+          MarketEvent.Kind.SNAPSHOT_LEVEL);
 
   private final Session session;
   private final BitSet instrumentIds;
@@ -143,7 +147,9 @@ final class MarketSubscription {
     int instrumentId = event.getInstrumentId();
     return instrumentIds.get(instrumentId)
         && isSelectedKind(event)
-        && (bookPosition.hasStartedBook(instrumentId) || event.getKind() == MarketEvent.Kind.TRADE);
+        && (bookPosition.hasStartedBook(instrumentId)
+            || event.getKind() == MarketEvent.Kind.TRADE
+            || event.getKind() == MarketEvent.Kind.BUST);
   }
 
   private void sendData(MarketData data) {

@@ -416,6 +416,10 @@ public final class Session {
       buffers.appendReport(slot, report.getArray(), report.getOffset(), report.getLength());
       return;
     }
+    if (hasEarlierSchema && report.isBust()) {
+      // Its kind is unknown to such a client, which sees the reversal only in its nets.
+      return;
+    }
     messageCount++;
     highestReportEpoch = Math.max(highestReportEpoch, report.getEpoch());
     if (hasEarlierSchema && report.isAuctionFill()) {

@@ -5,6 +5,7 @@ import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.BustTable;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.AuctionIndication;
 import com.rivanne.protocol.AuctionType;
@@ -93,6 +94,14 @@ public final class Market {
     return AuctionPricer.computeIndication(book, prices.getReferencePrice());
   }
 
+  /** Takes a fill, whose bust is in {@code busts}, out of the closing price. */
+  public void excludeBustedFill(long fillSequence, BustTable busts) {
+    prices.getUnbustedTrades().onBust(instrumentId, book, fillSequence, busts);
+    if (closed) {
+      prices.publishClosingPrice();
+    }
+  }
+
   OrderBook getBook() {
     return book;
   }
@@ -154,6 +163,7 @@ public final class Market {
   void startAuction(AuctionType type) {
     if (auctionType == null) {
       book.startCollecting();
+      prices.getUnbustedTrades().onAuctionStart(book);
     }
     auctionType = type;
     auctionCount++;

@@ -12,6 +12,7 @@ import com.rivanne.protocol.ClosingPrice;
 import com.rivanne.protocol.ClosingPriceSource;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReferencePrices {
   private final OrderBook book;
+  private final UnbustedTrades unbusted = new UnbustedTrades();
   private @Nullable VolatilityRanges ranges;
   // The latest auction price, close or operator's value, and the book's fill count at that time.
   private long staticPrice = Prices.NONE;
@@ -38,6 +40,10 @@ public final class ReferencePrices {
   /** Returns the latest of the last trade, the previous close and the operator's value. */
   public long getReferencePrice() {
     return book.getFillCount() > staticFillCount ? book.getLastPrice() : staticPrice;
+  }
+
+  UnbustedTrades getUnbustedTrades() {
+    return unbusted;
   }
 
   long getStaticPrice() {
@@ -77,6 +83,7 @@ public final class ReferencePrices {
     setReferences(price);
     if (type == AuctionType.CLOSING) {
       closingAuctionPrice = price;
+      unbusted.onClosingAuctionEnd(book);
     } else if (type == AuctionType.OPENING && openingPrice == Prices.NONE) {
       setOpeningPrice(price);
     }
@@ -84,7 +91,7 @@ public final class ReferencePrices {
 
   void publishClosingPrice() {
     ClosingPrice close = computeClosingPrice();
-    if (close != null && !close.equals(publishedClose)) {
+    if (!Objects.equals(close, publishedClose)) {
       publishedClose = close;
       BookObserver observer = book.getObserver();
       if (observer != null) {
@@ -117,6 +124,7 @@ public final class ReferencePrices {
     writer.writeVarLong(dayStartFillCount);
     ClosingPriceCodec.writeNullable(writer, publishedClose);
     VolatilityRanges.writeNullable(writer, ranges);
+    unbusted.writeTo(writer);
   }
 
   /** The book must have its last price already. */
@@ -129,6 +137,7 @@ public final class ReferencePrices {
     dayStartFillCount = reader.readVarLong();
     publishedClose = ClosingPriceCodec.readNullable(reader);
     setRanges(VolatilityRanges.readNullable(reader));
+    unbusted.restoreState(reader);
   }
 
   private void copyRangesToBook() {
@@ -144,11 +153,12 @@ public final class ReferencePrices {
   }
 
   private @Nullable ClosingPrice computeClosingPrice() {
-    if (closingAuctionPrice != Prices.NONE) {
+    if (closingAuctionPrice != Prices.NONE && unbusted.hasClosingAuctionFill()) {
       return new ClosingPrice(closingAuctionPrice, ClosingPriceSource.AUCTION);
     }
-    if (book.getFillCount() > dayStartFillCount && book.getLastPrice() != Prices.NONE) {
-      return new ClosingPrice(book.getLastPrice(), ClosingPriceSource.LAST_TRADE);
+    long lastPrice = unbusted.getLastPrice(book);
+    if (book.getFillCount() > dayStartFillCount && lastPrice != Prices.NONE) {
+      return new ClosingPrice(lastPrice, ClosingPriceSource.LAST_TRADE);
     }
     return previousClosePrice == Prices.NONE
         ? null

@@ -19,5 +19,9 @@ public interface BookObserver {
   /** The day's opening auction had {@code price}, or a new day has none yet. */
   void onOpeningPrice(long sequence, long price);
 
-  void onClosingPrice(long sequence, ClosingPrice close);
+  /** {@code close} is null if a bust has left the instrument without a closing price. */
+  void onClosingPrice(long sequence, @Nullable ClosingPrice close);
+
+  /** The earlier trade with these terms is reversed. */
+  void onBust(long fillSequence, long price, long quantity);
 }

@@ -1,6 +1,7 @@
 package com.rivanne.node.control;
 
 import com.rivanne.cluster.control.AuctionCommand;
+import com.rivanne.cluster.control.BustTrade;
 import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ControlResponse.Refusal;
@@ -32,6 +33,7 @@ public final class CommandProposer {
   private final ShardState state;
   private final long term;
   private final GatewayFence fence;
+  private final BustProposer busts;
   private final Map<Long, PendingCommand> commandsByLogIndex = new LinkedHashMap<>();
   private final List<Requester> requestersAwaitingFence = new ArrayList<>();
 
@@ -44,9 +46,11 @@ public final class CommandProposer {
     this.replica = replica;
     this.state = state;
     this.term = replica.getTerm();
+    this.busts = new BustProposer(stampClock, replica, state);
   }
 
   public void onEntryApplied(long index, long entryTerm) {
+    busts.onEntryApplied(index);
     PendingCommand pending = commandsByLogIndex.isEmpty() ? null : commandsByLogIndex.remove(index);
     if (pending == null) {
       return;
@@ -64,6 +68,7 @@ public final class CommandProposer {
   }
 
   public void stop() {
+    busts.stop();
     commandsByLogIndex
         .values()
         .forEach(pending -> ControlService.sendResponse(pending.requester(), NOT_LEADER));
@@ -80,12 +85,15 @@ public final class CommandProposer {
       replica.confirmRead(
           confirmed ->
               ControlService.sendResponse(requester, confirmed ? readState(request) : NOT_LEADER));
-    } else if (command instanceof AuctionCommand
+    } else if ((command instanceof AuctionCommand || command instanceof BustTrade)
         && state.getClusterVersion() < ClusterVersions.V5) {
       ControlService.sendResponse(
           requester,
           new Refusal(
-              "auctions need cluster version 5, but the shard has " + state.getClusterVersion()));
+              "auctions and busts need cluster version 5, but the shard has "
+                  + state.getClusterVersion()));
+    } else if (command instanceof BustTrade bust) {
+      busts.serveCommand(requester, bust);
     } else if (commandsByLogIndex.size() + requestersAwaitingFence.size() >= MAX_PENDING_COMMANDS) {
       ControlService.sendResponse(
           requester, new Refusal(MAX_PENDING_COMMANDS + " commands are pending already"));

@@ -74,6 +74,14 @@ final class FeedObserver implements BookObserver {
   }
 
   @Override
+  public void onBust(long fillSequence, long price, long quantity) {
+    for (EventSink feed : feeds) {
+      MarketEvent.appendBust(
+          feed.prepareAppend(), instrumentId, fillSequence, price, quantity, history.getTimeUs());
+    }
+  }
+
+  @Override
   public void onStateChange(long sequence, TradingState state) {
     indication = null;
     for (EventSink feed : feeds) {
@@ -91,7 +99,7 @@ final class FeedObserver implements BookObserver {
   }
 
   @Override
-  public void onClosingPrice(long sequence, ClosingPrice close) {
+  public void onClosingPrice(long sequence, @Nullable ClosingPrice close) {
     for (EventSink feed : feeds) {
       MarketEvent.appendClosingPrice(
           feed.prepareAppend(), instrumentId, sequence, close, history.getTimeUs());

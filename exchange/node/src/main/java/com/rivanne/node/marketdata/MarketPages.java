@@ -167,7 +167,18 @@ final class MarketPages {
 
     @Override
     public void onReport(ExecutionReport fill) {
-      if (fill.isPrimaryFill() && query.instrumentIds().get(fill.getInstrumentId())) {
+      if (!query.instrumentIds().get(fill.getInstrumentId())) {
+        return;
+      }
+      if (fill.isBust() && fill.getSide() == Side.BUY) {
+        MarketEvent.appendBust(
+            events,
+            fill.getInstrumentId(),
+            fill.getFillSequence(),
+            fill.getPrice(),
+            fill.getQuantity(),
+            fill.getTimeUs());
+      } else if (fill.isPrimaryFill()) {
         MarketEvent.appendTrade(
             events,
             fill.getInstrumentId(),

@@ -1,6 +1,8 @@
 package com.rivanne.operator.control;
 
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.control.BustOutcome;
+import com.rivanne.cluster.control.BustTrade;
 import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
@@ -45,6 +47,11 @@ public final class ControlClient {
    */
   public CompletableFuture<Outcome> submitCommand(ShardCommand command) {
     return readControls().thenCompose(controls -> submitFrom(controls.revision(), command));
+  }
+
+  /** Completes once the bust is committed, or can never be. After a failure it may still apply. */
+  public CompletableFuture<BustOutcome> bustTrade(BustTrade command) {
+    return sendRequest(new ControlRequest(shard, 0, command), BustOutcome.class);
   }
 
   /** Returns a page that reflects every command that was completed before this call. */

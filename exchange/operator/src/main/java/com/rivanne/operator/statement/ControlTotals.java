@@ -4,7 +4,7 @@ import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import java.math.BigDecimal;
 
-/** The count and the gross sums of the {@link FillLeg}s of a statement. */
+/** The count and the gross sums of the {@link FillLeg}s of a statement. Busts reduce the sums. */
 public record ControlTotals(
     long legCount,
     BigDecimal boughtQuantity,
@@ -17,7 +17,7 @@ public record ControlTotals(
 
   ControlTotals addLeg(FillLeg leg) {
     BigDecimal quantity = BigDecimal.valueOf(leg.quantity());
-    BigDecimal cash = leg.getCashChange().abs();
+    BigDecimal cash = leg.price().multiply(quantity);
     return leg.side() == Side.BUY
         ? new ControlTotals(
             legCount + 1,

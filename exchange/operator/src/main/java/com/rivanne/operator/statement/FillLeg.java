@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * has two legs.
  *
  * @param sequence the number of the fill within its instrument
+ * @param quantity negative for the bust of the fill, which has its own epoch and time
  * @param time null for a fill from before cluster version 2
  */
 public record FillLeg(
@@ -42,10 +43,14 @@ public record FillLeg(
                 fill.getClientOrderId(side).toString(),
                 side,
                 Prices.toDecimal(fill.getPrice()),
-                fill.getQuantity(),
+                fill.getBust() == null ? fill.getQuantity() : -fill.getQuantity(),
                 Timestamps.toInstant(fill.getTimeUs())));
       }
     }
+  }
+
+  public boolean isBust() {
+    return quantity < 0;
   }
 
   public long getPositionChange() {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One firm's fills and statements. No response names a counterparty. Thread-safe. */
@@ -49,7 +50,8 @@ final class HistoryRoutes {
       long quantity,
       @Nullable String time) {}
 
-  private record FillsBody(int firm, List<FillBody> fills, String nextCursor, boolean hasMore) {}
+  private record FillsBody(
+      int firm, List<FillBody> fills, List<FillBody> busts, String nextCursor, boolean hasMore) {}
 
   private record LineBody(String asset, String opening, String change, String closing) {}
 
@@ -95,7 +97,8 @@ final class HistoryRoutes {
                 WebResponse.ofJson(
                     new FillsBody(
                         firm,
-                        describeLegs(legs),
+                        describeLegs(legs.stream().filter(leg -> !leg.isBust())),
+                        describeLegs(legs.stream().filter(FillLeg::isBust)),
                         cursors.formatCursor(pager.getPosition()),
                         pager.hasMore())));
   }
@@ -149,8 +152,8 @@ final class HistoryRoutes {
             .thenCompose(defaults -> pager.seekToRange(parseRange(fields, defaults)));
   }
 
-  private List<FillBody> describeLegs(List<FillLeg> legs) {
-    legs.sort(Comparator.comparingLong(FillLeg::epoch));
+  private List<FillBody> describeLegs(Stream<FillLeg> unsorted) {
+    List<FillLeg> legs = unsorted.sorted(Comparator.comparingLong(FillLeg::epoch)).toList();
     if (!legs.isEmpty()) {
       gateway.recordFillEpoch(legs.getLast().epoch());
     }
@@ -164,7 +167,7 @@ final class HistoryRoutes {
                     leg.clientOrderId(),
                     leg.side().getLabel(),
                     leg.price().toPlainString(),
-                    leg.quantity(),
+                    Math.abs(leg.quantity()),
                     Timestamps.formatTime(leg.time())))
         .toList();
   }

@@ -46,6 +46,7 @@ public final class AuditCommand extends ClusterCommand {
     fields.put("replicas", report.replicaCount());
     fields.put("differences", report.differenceCount());
     fields.put("unchecked", report.uncheckedCount());
+    fields.put("settled_busts", report.settledBustCount());
     if (format.getFormat() == OutputFormat.JSON) {
       fields.put("findings", report.findings().stream().map(AuditCommand::formatFinding).toList());
     }

@@ -9,6 +9,7 @@ import com.rivanne.client.MarketDataListener;
 import com.rivanne.client.PriceLevel;
 import com.rivanne.client.RivanneClient;
 import com.rivanne.client.Trade;
+import com.rivanne.client.TradeBust;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
@@ -260,6 +261,18 @@ public final class BookCommand extends ClusterCommand {
           trade.price(),
           trade.quantity(),
           Timestamps.formatTime(trade.time()));
+    }
+
+    @Override
+    public synchronized void onTradeBust(TradeBust bust) {
+      rows.writeRow(
+          bust.instrument(),
+          "bust",
+          bust.sequence(),
+          null,
+          bust.price(),
+          bust.quantity(),
+          Timestamps.formatTime(bust.time()));
     }
 
     synchronized void flushRows() {

@@ -39,6 +39,12 @@ public final class EpochVerifier {
     }
   }
 
+  public void addBust(ExecutionReport bust) {
+    if (coversEpoch(bust.getEpoch())) {
+      nets.addBust(bust);
+    }
+  }
+
   public void addNet(NetChange net) {
     if (coversEpoch(net.getEpoch())) {
       nets.addNet(net);

@@ -29,6 +29,10 @@ public final class NetsCheck {
             + computeWeight(fill.getFirm(), NetChange.CASH) * cashChange);
   }
 
+  public void addBust(ExecutionReport bust) {
+    addFill(new ExecutionReport().copyFrom(bust).setSide(bust.getSide().getOpposite()));
+  }
+
   public void addNet(NetChange net) {
     long overflowBits = net.getChangeHigh() ^ (net.getChangeLow() >> (Long.SIZE - 1));
     long change = net.getChangeLow() + (overflowBits == 0 ? 0 : mixBits(overflowBits));

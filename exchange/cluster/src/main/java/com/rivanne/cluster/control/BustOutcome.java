@@ -1,0 +1,45 @@
+package com.rivanne.cluster.control;
+
+import com.rivanne.cluster.history.Bust;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The final answer to a {@link BustTrade}.
+ *
+ * @param lastSequence the sequence of the instrument's last fill, or 0
+ * @param bust the only bust of the fill, whichever command caused it; null unless {@code BUSTED}
+ */
+public record BustOutcome(Status status, long lastSequence, @Nullable Bust bust)
+    implements ControlResponse {
+  /** Bounds the memory and the snapshots of a shard. */
+  public static final int MAX_BUSTS_PER_DAY = 50_000;
+
+  static final int TYPE = 10;
+
+  /** The ordinal is the code on the wire. */
+  public enum Status {
+    BUSTED,
+    UNKNOWN_FILL,
+    DAY_CLOSED,
+    /** The shard's open day has {@link #MAX_BUSTS_PER_DAY} busts. */
+    LIMIT_REACHED
+  }
+
+  static BustOutcome readFrom(ByteReader frame) {
+    Status status = frame.readEnum(Status.values());
+    return new BustOutcome(
+        status, frame.readVarLong(), status == Status.BUSTED ? Bust.readFrom(frame) : null);
+  }
+
+  @Override
+  public void writeTo(ByteWriter frame) {
+    frame.writeByte(TYPE);
+    frame.writeByte(status.ordinal());
+    frame.writeVarLong(lastSequence);
+    if (bust != null) {
+      bust.writeTo(frame);
+    }
+  }
+}
