@@ -184,15 +184,29 @@ public final class BlockLog implements AutoCloseable {
    * Opens a reader at the last block whose key is at most {@code key}, or else at the first block.
    */
   public BlockReader openReader(long key) {
-    if (!readerPoolEnabled) {
-      return new BlockReader(directory, segmentsByFirstKey, key, BlockReader::closeFiles);
+    return openReader(key, ReadMode.BLOCKING);
+  }
+
+  /**
+   * In {@link ReadMode#CACHED_ONLY}, a reader opens no file. It can read only the files that an
+   * earlier reader has left open in the pool.
+   */
+  public BlockReader openReader(long key, ReadMode mode) {
+    BlockReader reader = null;
+    if (readerPoolEnabled) {
+      readSurplus.updateAndGet(surplus -> Math.min(surplus + 1, MAX_READ_SURPLUS));
+      Long firstKey = segmentsByFirstKey.floorKey(key);
+      reader = firstKey == null ? null : idleReaders.takeReader(firstKey);
     }
-    readSurplus.updateAndGet(surplus -> Math.min(surplus + 1, MAX_READ_SURPLUS));
-    Long firstKey = segmentsByFirstKey.floorKey(key);
-    BlockReader reader = firstKey == null ? null : idleReaders.takeReader(firstKey);
     if (reader == null) {
-      return new BlockReader(directory, segmentsByFirstKey, key, idleReaders::addReader);
+      boolean isPooled = readerPoolEnabled && mode == ReadMode.BLOCKING;
+      reader =
+          new BlockReader(
+              directory,
+              segmentsByFirstKey,
+              isPooled ? idleReaders::addReader : BlockReader::closeFiles);
     }
+    reader.setReadMode(mode);
     reader.seekToKey(key);
     return reader;
   }

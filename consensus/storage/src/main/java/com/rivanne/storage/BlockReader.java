@@ -22,6 +22,7 @@ public final class BlockReader implements AutoCloseable {
   private final Consumer<BlockReader> closeAction;
   private @Nullable OpenSegment openSegment;
   private byte[] payloadBuffer = {};
+  private ReadMode mode = ReadMode.BLOCKING;
   private int nextBlockIndex;
   // The position of that block in the data file.
   private long nextBlockPosition;
@@ -31,12 +32,14 @@ public final class BlockReader implements AutoCloseable {
   BlockReader(
       Directory directory,
       NavigableMap<Long, BlockSegment> segmentsByFirstKey,
-      long startKey,
       Consumer<BlockReader> closeAction) {
     this.closeAction = closeAction;
     this.directory = directory;
     this.segmentsByFirstKey = segmentsByFirstKey;
-    seekToKey(startKey);
+  }
+
+  void setReadMode(ReadMode value) {
+    mode = value;
   }
 
   /** Moves to the last block whose key is at most {@code key}, or else to the first block. */
@@ -156,6 +159,9 @@ public final class BlockReader implements AutoCloseable {
     if (openSegment != null && openSegment.firstKey == segment.firstKey()) {
       return openSegment;
     }
+    if (mode == ReadMode.CACHED_ONLY) {
+      throw UncachedDataException.INSTANCE;
+    }
     closeFiles();
     StorageFile dataFile = directory.openFile(segment.getDataFileName());
     try {
@@ -169,7 +175,7 @@ public final class BlockReader implements AutoCloseable {
   }
 
   /** The files of one segment, and a buffer of consecutive index entries. */
-  private static final class OpenSegment {
+  private final class OpenSegment {
     final long firstKey;
     final StorageFile dataFile;
     final StorageFile indexFile;
@@ -198,7 +204,8 @@ public final class BlockReader implements AutoCloseable {
         int firstIndex = blockIndex - blockIndex % ENTRIES_PER_INDEX_READ;
         int entryCount = Math.min(ENTRIES_PER_INDEX_READ, extent.blockCount() - firstIndex);
         bufferedEntries =
-            indexFile.readBytes(
+            mode.readBytes(
+                indexFile,
                 (long) firstIndex * BlockSegment.INDEX_ENTRY_BYTES,
                 entryCount * BlockSegment.INDEX_ENTRY_BYTES);
         firstBufferedIndex = firstIndex;
@@ -227,7 +234,7 @@ public final class BlockReader implements AutoCloseable {
     }
 
     void readPayload(IndexEntry entry, byte[] target) {
-      dataFile.read(entry.position(), target, 0, entry.length());
+      mode.read(dataFile, entry.position(), target, 0, entry.length());
       if (Checksums.computeChecksum(target, 0, entry.length()) != entry.checksum()) {
         throw new CorruptDataException(
             dataFile.getName(), "checksum mismatch in the block with key " + entry.key());

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Opening those takes longer than reading a block. Thread-safe.
  */
 final class IdleReaders {
-  private static final int CAPACITY = 8;
+  // A hot shard fills about 15 files in a burst, and retries of any age read them all.
+  private static final int CAPACITY = 32;
 
   // Least recently used first.
   private final List<BlockReader> readers = new ArrayList<>();

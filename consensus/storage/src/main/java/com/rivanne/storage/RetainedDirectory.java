@@ -127,6 +127,11 @@ final class RetainedDirectory implements Directory {
     }
 
     @Override
+    public boolean readIfCached(long position, byte[] target, int offset, int length) {
+      return file.readIfCached(position, target, offset, length);
+    }
+
+    @Override
     public void sync() {
       file.sync();
     }

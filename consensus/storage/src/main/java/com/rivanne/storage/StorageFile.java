@@ -20,6 +20,15 @@ public interface StorageFile extends AutoCloseable {
    */
   void read(long position, byte[] target, int offset, int length);
 
+  /**
+   * As {@link #read}, but never waits for the device, so an event loop may call it.
+   *
+   * @return false if that or an error prevented the read; {@code target} is then unspecified
+   */
+  default boolean readIfCached(long position, byte[] target, int offset, int length) {
+    return false;
+  }
+
   /** Reads exactly {@code length} bytes into a new array. */
   default byte[] readBytes(long position, int length) {
     byte[] bytes = new byte[length];

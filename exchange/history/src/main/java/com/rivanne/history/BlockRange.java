@@ -6,6 +6,7 @@ import com.rivanne.storage.Block;
 import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.BlockReader;
 import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.ReadMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,7 +16,19 @@ import java.util.function.Predicate;
  * up to {@code storedEndBlock} in files, followed by {@code cachedBlocks}.
  */
 record BlockRange(
-    BlockLog blockLog, long firstBlock, long storedEndBlock, List<byte[]> cachedBlocks) {
+    BlockLog blockLog,
+    long firstBlock,
+    long storedEndBlock,
+    List<byte[]> cachedBlocks,
+    ReadMode readMode) {
+  BlockRange(BlockLog blockLog, long firstBlock, long storedEndBlock, List<byte[]> cachedBlocks) {
+    this(blockLog, firstBlock, storedEndBlock, cachedBlocks, ReadMode.BLOCKING);
+  }
+
+  BlockRange withReadMode(ReadMode mode) {
+    return new BlockRange(blockLog, firstBlock, storedEndBlock, cachedBlocks, mode);
+  }
+
   /** Returns whether reading needs no file access. */
   boolean isCached() {
     return firstBlock == storedEndBlock;
@@ -30,7 +43,8 @@ record BlockRange(
       return cachedBlocks.get((int) (blockNumber - storedEndBlock));
     }
     List<byte[]> payloads = new ArrayList<>();
-    new BlockRange(blockLog, blockNumber, blockNumber + 1, List.of()).visitBlocks(payloads::add);
+    new BlockRange(blockLog, blockNumber, blockNumber + 1, List.of(), readMode)
+        .visitBlocks(payloads::add);
     return payloads.getFirst();
   }
 
@@ -90,7 +104,7 @@ record BlockRange(
       EventDecoder.visitRequests(new ByteReader(cachedBlocks.getFirst()), firm, condition, visitor);
       return;
     }
-    try (BlockReader reader = blockLog.openReader(firstBlock)) {
+    try (BlockReader reader = blockLog.openReader(firstBlock, readMode)) {
       ByteReader payload = reader.readPayload(firstBlock);
       if (payload == null) {
         throw new CorruptDataException(EventLog.NAME, "block " + firstBlock + " is missing");
@@ -100,7 +114,7 @@ record BlockRange(
   }
 
   private boolean visitStoredBlocks(Predicate<byte[]> visitor) {
-    try (BlockReader reader = blockLog.openReader(firstBlock)) {
+    try (BlockReader reader = blockLog.openReader(firstBlock, readMode)) {
       for (long blockNumber = firstBlock; blockNumber < storedEndBlock; blockNumber++) {
         Block block = reader.readNextBlock();
         if (block == null || block.key() != blockNumber) {

@@ -2,12 +2,14 @@ package com.rivanne.history;
 
 import com.rivanne.history.index.IndexSegment;
 import com.rivanne.history.index.KeyHasher;
+import com.rivanne.storage.ReadMode;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +76,15 @@ final class CandidateBlocks {
 
   /** Searches the remaining blocks, newest first, and returns whether one matched. Blocks. */
   boolean searchAll(BlockSearch search) {
-    return searchListedBlocks(block -> searchBlock(search, block))
+    return searchAll(search, ReadMode.BLOCKING);
+  }
+
+  boolean searchAll(BlockSearch search, ReadMode mode) {
+    return searchListedBlocks(block -> searchBlock(search, block.withReadMode(mode)), mode)
         || (earlier != null
             && earlier.searchAll(
-                block -> block.firstBlock() < lowestSearchedBlock && search.searchBlock(block)));
+                block -> block.firstBlock() < lowestSearchedBlock && search.searchBlock(block),
+                mode));
   }
 
   private boolean searchBlock(BlockSearch search, BlockRange block) {
@@ -85,16 +92,20 @@ final class CandidateBlocks {
     return search.searchBlock(block);
   }
 
-  private boolean searchListedBlocks(BlockSearch search) {
-    if (recentBlocks.stream().anyMatch(search::searchBlock)) {
-      return true;
+  private boolean searchListedBlocks(BlockSearch search, ReadMode mode) {
+    for (BlockRange block : recentBlocks) {
+      if (search.searchBlock(block)) {
+        return true;
+      }
     }
-    return segments.stream()
-        .anyMatch(
-            segment ->
-                segment.searchBlocks(
-                    hash,
-                    block -> block >= firstBlock && search.searchBlock(log.getStoredBlock(block))));
+    LongPredicate matchesBlock =
+        block -> block >= firstBlock && search.searchBlock(log.getStoredBlock(block));
+    for (IndexSegment segment : segments) {
+      if (segment.searchBlocks(hash, mode, matchesBlock)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Compares the events of a block with the exact key. */

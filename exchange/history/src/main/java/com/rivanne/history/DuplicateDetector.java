@@ -203,6 +203,15 @@ final class DuplicateDetector {
     };
   }
 
+  /** See {@link IdSearches#addLoopCredit}. */
+  void addSearchCredit(int admittedCount) {
+    searches.addLoopCredit(admittedCount);
+  }
+
+  RetryCache getRetryCache() {
+    return searches.getCache();
+  }
+
   void startPrefetches() {
     searches.startQueuedSearches();
   }

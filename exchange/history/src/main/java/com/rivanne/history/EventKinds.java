@@ -8,6 +8,7 @@ import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
+import java.util.stream.IntStream;
 
 /**
  * Packs the enums and flags of an event into its <i>kind</i>. In blocks of version 4, the kind of a
@@ -53,6 +54,16 @@ final class EventKinds {
 
   /** The difference that one more fill makes to a head's kind. */
   static final long ONE_FILL = 1L << FILL_COUNT_SHIFT;
+
+  // What a head's category and action imply, which saves unpredictable branches.
+  private static final int HAS_TERMS = 1;
+  private static final int ENTERS_ORDER = 2;
+  private static final int OWN_SEQUENCE_COUNT_SHIFT = 2;
+  private static final int ACTION_BITS = Integer.bitCount(ACTION_MASK);
+  private static final long[] TRAITS =
+      IntStream.range(0, (CATEGORY_MASK + 1) << ACTION_BITS)
+          .mapToLong(EventKinds::computeTraits)
+          .toArray();
 
   private EventKinds() {}
 
@@ -122,11 +133,35 @@ final class EventKinds {
   /** Returns the number of a head's sequences. */
   static long countSequences(long kind) {
     long followingCount = 2L * getFillCount(kind) + ((kind >>> EXPIRY_SHIFT) & 1);
-    return switch (getCategory(kind)) {
-      case CONTINUATION, ORIGINAL_ID, AUCTION_FILL -> followingCount;
-      case GAP -> EventType.GAP.getSequenceCount();
-      default -> 1 + followingCount;
-    };
+    return followingCount + (getTraits(kind) >>> OWN_SEQUENCE_COUNT_SHIFT);
+  }
+
+  /** Returns 1 if a head has a price and a quantity, and otherwise 0. */
+  static int countTerms(long kind) {
+    return (int) getTraits(kind) & HAS_TERMS;
+  }
+
+  /** Returns -1 if a head enters a limit order, and otherwise 0. */
+  static long getLimitPriceMask(long kind) {
+    return (-(getTraits(kind) & ENTERS_ORDER) & ((kind & MARKET_BIT) - 1)) >> (Long.SIZE - 1);
+  }
+
+  private static long getTraits(long kind) {
+    return TRAITS[(getCategory(kind) << ACTION_BITS) | ((int) kind & ACTION_MASK)];
+  }
+
+  private static long computeTraits(int index) {
+    long kind = createKind(index >>> ACTION_BITS) | (index & ACTION_MASK);
+    long sequenceCount =
+        switch (getCategory(kind)) {
+          case CONTINUATION, ORIGINAL_ID, AUCTION_FILL -> 0;
+          case GAP -> EventType.GAP.getSequenceCount();
+          default -> 1;
+        };
+    boolean enters = isNewOrder(kind) || isReentry(kind);
+    return (sequenceCount << OWN_SEQUENCE_COUNT_SHIFT)
+        | (enters ? ENTERS_ORDER : 0)
+        | (enters || hasPlainTerms(kind) ? HAS_TERMS : 0);
   }
 
   /** Returns whether this is an accepted replace or a continuation. */

@@ -3,6 +3,7 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.history.column.AmountColumn;
 import com.rivanne.history.column.KeyList;
+import com.rivanne.history.column.WordPacker;
 import com.rivanne.history.column.WordReader;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
@@ -97,13 +98,20 @@ final class HeadReader {
   long readHead() {
     long kind = kinds.getWord(++head);
     sequence = nextSequence;
+    // No branch depends on the kind, which is unpredictable.
     nextSequence += EventKinds.countSequences(kind);
     extensionCount += EventKinds.countExtensions(kind);
-    if (EventKinds.isNewOrder(kind) || EventKinds.isReentry(kind)) {
-      price = EventKinds.isMarketOrder(kind) ? terms.readPrice() : readLimitPrice(kind);
-    } else if (EventKinds.hasPlainTerms(kind)) {
-      price = terms.readPrice();
-    }
+    long storedPrice = terms.readPriceIf(EventKinds.countTerms(kind));
+    long limitMask = EventKinds.getLimitPriceMask(kind);
+    long immediateMask = EventKinds.getImmediateMask(kind);
+    long offset = storedPrice + (immediateOffset & immediateMask);
+    immediateOffset += storedPrice & immediateMask & limitMask;
+    int slot = EventKinds.getSlot(kind);
+    long lastPrice = lastDayPrices[slot];
+    long dayPrice = lastPrice | (basePrices[slot] & (WordPacker.countNonZero(lastPrice) - 1L));
+    long change = EventFormat.orientPriceChange(offset, EventKinds.getOrderSideCode(kind));
+    lastDayPrices[slot] = dayPrice + (change & ~immediateMask & limitMask);
+    price = storedPrice ^ ((storedPrice ^ (dayPrice + change)) & limitMask);
     return kind;
   }
 
@@ -119,16 +127,5 @@ final class HeadReader {
     request.setInstrumentId(instrumentIds[EventKinds.getSlot(kind)]).setFirm(keys.getFirm(head));
     boolean hasTerms = request.hasTerms();
     request.setPrice(hasTerms ? price : Prices.NONE).setQuantity(hasTerms ? getQuantity() : 0);
-  }
-
-  private long readLimitPrice(long kind) {
-    int slot = EventKinds.getSlot(kind);
-    long immediateMask = EventKinds.getImmediateMask(kind);
-    long offset = terms.readPrice() + (immediateOffset & immediateMask);
-    immediateOffset += (offset - immediateOffset) & immediateMask;
-    long dayPrice = lastDayPrices[slot] == 0 ? basePrices[slot] : lastDayPrices[slot];
-    long change = EventFormat.orientPriceChange(offset, EventKinds.getOrderSideCode(kind));
-    lastDayPrices[slot] = dayPrice + (change & ~immediateMask);
-    return dayPrice + change;
   }
 }

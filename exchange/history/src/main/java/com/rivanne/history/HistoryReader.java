@@ -11,6 +11,7 @@ import com.rivanne.cluster.history.Refusal;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.wire.OrderDetails;
+import com.rivanne.storage.ReadMode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -186,7 +187,7 @@ public final class HistoryReader {
     } else {
       workers.runTask(
           workers.queryWorker,
-          lookup::searchAll,
+          () -> lookup.searchAll(ReadMode.BLOCKING),
           () -> {
             sharedSearch = null;
             sendResult.run();

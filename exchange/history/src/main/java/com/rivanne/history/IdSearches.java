@@ -3,6 +3,9 @@ package com.rivanne.history;
 import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.ReadMode;
+import com.rivanne.storage.UncachedDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * they are released. It fills the {@link RetryCache} with the blocks that searches keep hitting.
  * Its hashes are those of {@link MemoryKeyHasher}. Owned by the shard's event loop.
  *
+ * <p>A leader runs a search on the event loop if the page cache has its files, so that no stream is
+ * held. Admitted requests earn the credit for that, which bounds the loop's time for each. Other
+ * searches run on workers.
+ *
  * <p>A search stays valid until its ID is next used, which must release it. So timing decides only
  * when an answer is ready, never what it is.
  */
@@ -28,6 +35,11 @@ final class IdSearches {
   // Handing a task to a worker and back costs the loop more than preparing a search.
   private static final int MAX_SEARCHES_PER_TASK = 8;
   private static final int BUCKET_COUNT = 2048;
+  // In admitted requests. A rising ID takes a binary search, which reads several times as much.
+  private static final int LOOP_SEARCH_COST = 16;
+  private static final int LOOP_RISING_SEARCH_COST = 3 * LOOP_SEARCH_COST;
+  // About 2 ms of searches in a row.
+  private static final int MAX_LOOP_CREDIT = 128 * LOOP_SEARCH_COST;
 
   private final Workers workers;
   private final EventLog log;
@@ -49,6 +61,7 @@ final class IdSearches {
   // The size of searchesByHash, which saves each request a cache line.
   private int hashCount;
   private int workerTaskCount;
+  private int loopCredit;
   private long discardCount;
 
   /** One search, and the next with the same hash. */
@@ -58,6 +71,7 @@ final class IdSearches {
     private final @Nullable Search next;
     private boolean started;
     private boolean awaited;
+    private boolean needsWorker;
     private boolean complete;
     // The scope of the search that must follow if this one finds no use.
     private @Nullable DayScope fallbackScope;
@@ -105,6 +119,11 @@ final class IdSearches {
     cacheOwnerId = RetryCache.createOwnerId();
   }
 
+  /** Lets a share of {@code admittedCount} requests search on the event loop. */
+  void addLoopCredit(int admittedCount) {
+    loopCredit = Math.min(loopCredit + admittedCount, MAX_LOOP_CREDIT);
+  }
+
   int getCount() {
     return hashCount;
   }
@@ -145,9 +164,11 @@ final class IdSearches {
     return found ? cachedUse : null;
   }
 
-  /** Queues the search for {@code id}, one of the IDs in {@code request}, unless it exists. */
+  /** Runs or queues the search for {@code id}, one of the IDs in {@code request}, if it is new. */
   void queueSearch(long hash, OrderRequest request, ClientOrderId id) {
-    queueUnlessStarted(getSearch(hash, request, id));
+    Search search = getSearch(hash, request, id);
+    trySearchOnLoop(search);
+    queueUnlessStarted(search);
   }
 
   /** Follows a queued search for {@code id} with one in {@code scope} if it finds no use. */
@@ -191,6 +212,9 @@ final class IdSearches {
    */
   Search startSearch(long hash, OrderRequest request, ClientOrderId id, boolean onLoop) {
     Search search = getSearch(hash, request, id);
+    if (!onLoop) {
+      trySearchOnLoop(search);
+    }
     if (!search.started && !onLoop && workerTaskCount >= MAX_SEARCH_TASKS) {
       if (!search.awaited) {
         search.awaited = true;
@@ -201,10 +225,30 @@ final class IdSearches {
       if (onLoop && lookup.searchMemory()) {
         completeSearch(search, /* onLoop= */ true);
       } else {
-        runOnWorker(lookup::searchAll, () -> completeSearch(search, /* onLoop= */ false));
+        runOnWorker(
+            () -> lookup.searchAll(ReadMode.BLOCKING),
+            () -> completeSearch(search, /* onLoop= */ false));
       }
     }
     return search;
+  }
+
+  private void trySearchOnLoop(Search search) {
+    if (search.started || search.needsWorker || loopCredit <= 0) {
+      return;
+    }
+    RequestLookup lookup = createLookup(search);
+    loopCredit -= lookup.unindexed() == null ? LOOP_SEARCH_COST : LOOP_RISING_SEARCH_COST;
+    try {
+      lookup.searchAll(ReadMode.CACHED_ONLY);
+    } catch (UncachedDataException | CorruptDataException _) {
+      // The worker reports a corrupt file.
+      search.request.clearResult();
+      search.started = false;
+      search.needsWorker = true;
+      return;
+    }
+    completeSearch(search, /* onLoop= */ false);
   }
 
   private Search getSearch(long hash, OrderRequest request, ClientOrderId id) {
@@ -250,7 +294,7 @@ final class IdSearches {
       }
       if (!group.isEmpty()) {
         runOnWorker(
-            () -> lookups.forEach(RequestLookup::searchAll),
+            () -> lookups.forEach(lookup -> lookup.searchAll(ReadMode.BLOCKING)),
             () -> group.forEach(search -> completeSearch(search, /* onLoop= */ false)));
       }
     }

@@ -233,9 +233,14 @@ final class KeyIndex {
    * stay open for a task that is submitted to the lookup or the query worker at once.
    */
   List<IndexSegment> findSegments(long hash, long firstBlock) {
-    return segments.reversed().stream()
-        .filter(segment -> segment.mightContain(hash) && !segment.endsBefore(firstBlock))
-        .toList();
+    List<IndexSegment> found = new ArrayList<>();
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      IndexSegment segment = segments.get(index);
+      if (segment.mightContain(hash) && !segment.endsBefore(firstBlock)) {
+        found.add(segment);
+      }
+    }
+    return found;
   }
 
   /**

@@ -1,6 +1,7 @@
 package com.rivanne.history;
 
 import com.rivanne.history.index.KeyHasher;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 
@@ -78,10 +79,20 @@ final class LookupPreloader {
   void findUnusedIds(OrderRequest[] requests, int requestCount, boolean[] unusedFlags) {
     preloadListedLookups(requests, requestCount);
     Arrays.fill(unusedFlags, 0, requestCount, true);
+    duplicates.addSearchCredit(requestCount);
+    RetryCache cache = duplicates.getRetryCache();
+    int usedCount = 0;
     for (int lowIndex = 0; lowIndex < lowIdCount; lowIndex++) {
       OrderRequest request = requests[lowPositions[lowIndex]];
-      unusedFlags[lowPositions[lowIndex]] =
-          !duplicates.mightBeUsed(request, request.getClientOrderId(), hashes[lowIndex]);
+      ClientOrderId id = request.getClientOrderId();
+      if (duplicates.mightBeUsed(request, id, hashes[lowIndex])) {
+        unusedFlags[lowPositions[lowIndex]] = false;
+        hashes[usedCount++] =
+            duplicates.getHasher().hashKey(request.getFirm(), request.getInstrumentId(), id);
+      }
+    }
+    if (usedCount > 1) {
+      loadSink = cache.preloadUses(hashes, usedCount);
     }
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.storage.ReadMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +25,11 @@ record RequestLookup(
     return indexed.searchMemory(search) && (search.isOver() || (located && use == null));
   }
 
-  /** Finishes the search. Blocks. */
-  void searchAll() {
+  /** Finishes the search. If {@code mode} prevents that, only a new lookup can. */
+  void searchAll(ReadMode mode) {
     // An unindexed use is the earliest, and the search takes blocks newest first.
-    if (!indexed.searchAll(search) && unindexed != null) {
-      unindexed.searchAll();
+    if (!indexed.searchAll(search, mode) && unindexed != null) {
+      unindexed.searchAll(mode);
       FirstUse use = unindexed.getUse(search.getInstrumentId());
       if (use != null) {
         search.addUse(use, unindexed.getBlockNumber());

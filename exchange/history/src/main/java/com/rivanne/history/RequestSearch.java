@@ -82,6 +82,10 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
     }
   }
 
+  void clearResult() {
+    firstUse = null;
+  }
+
   /** Returns whether no earlier block can change the result. */
   boolean isOver() {
     return firstUse != null && scope.endsSearch(firstUse);

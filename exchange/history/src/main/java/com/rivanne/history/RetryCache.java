@@ -1,16 +1,16 @@
 package com.rivanne.history;
 
+import static com.rivanne.history.LocationTable.NO_LOCATION;
+
 import com.rivanne.codec.ByteReader;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The requests of recently retried blocks, each found with one hash probe. After an outage, clients
@@ -31,7 +31,8 @@ public final class RetryCache {
   /** The interval at which the owner calls {@link #evictOldGeneration}. */
   public static final Duration EVICTION_INTERVAL = Duration.ofSeconds(10);
 
-  private static final long NO_LOCATION = -1;
+  // About the size of a record with a text ID.
+  private static final int RECORD_BYTES = 48;
   private static final int MAX_TRACKED_BLOCK_COUNT = 256;
   // Retries of any age miss every block twice in the end, but only a storm does so before the log
   // has grown by more blocks. Other retries would not repay the decoding of a whole block.
@@ -45,6 +46,10 @@ public final class RetryCache {
   private final ByteReader reader = new ByteReader();
   private Generation young = new Generation();
   private Generation old = new Generation();
+
+  // Only written, so that the compiler cannot remove the loads of addBlock.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
 
   /** Creates a cache for about {@code capacity} requests; 0 disables it. */
   public RetryCache(int capacity) {
@@ -109,16 +114,24 @@ public final class RetryCache {
     long blockLocation = (long) young.blocks.size() << Integer.SIZE;
     young.blocks.add(new CachedBlock(ownerId, block.copyRecords()));
     young.requestCount += block.getCount();
+    long sum = 0;
     for (int index = 0; index < block.getCount(); index++) {
-      young
-          .getLocations(block.getHash(index))
-          .put(block.getHash(index), blockLocation + block.getOffset(index));
+      sum += young.locations.preloadSlot(block.getHash(index));
     }
+    loadSink = sum;
+    for (int index = 0; index < block.getCount(); index++) {
+      young.locations.setLocation(block.getHash(index), blockLocation + block.getOffset(index));
+    }
+  }
+
+  /** Reads what {@link #findUse} needs into the CPU cache, and returns an arbitrary value. */
+  long preloadUses(long[] hashes, int hashCount) {
+    return young.preloadUses(hashes, hashCount) + old.preloadUses(hashes, hashCount);
   }
 
   private boolean readUse(Generation generation, long ownerId, long hash, FirstUse use) {
     long location =
-        generation.requestCount == 0 ? NO_LOCATION : generation.getLocations(hash).get(hash);
+        generation.requestCount == 0 ? NO_LOCATION : generation.locations.getLocation(hash);
     if (location == NO_LOCATION) {
       return false;
     }
@@ -133,23 +146,31 @@ public final class RetryCache {
   private record CachedBlock(long ownerId, byte[] records) {}
 
   private static final class Generation {
-    // Many small maps, so that growing one of them does not stall the event loop.
-    private static final int PARTITION_COUNT = 61;
-
+    // The index of a block in blocks, and below it the offset of a record.
+    final LocationTable locations = new LocationTable();
     final List<CachedBlock> blocks = new ArrayList<>();
     // The open block at each block's last miss.
     final Map<BlockId, Long> lastMisses = new HashMap<>();
     final Set<BlockId> loadedBlocks = new HashSet<>();
     int requestCount;
-    private final Long2LongHashMap[] partitions = new Long2LongHashMap[PARTITION_COUNT];
 
-    Generation() {
-      Arrays.setAll(partitions, _ -> new Long2LongHashMap(NO_LOCATION));
-    }
-
-    /** Returns the map from {@code hash} to its index in {@code blocks} and its offset there. */
-    Long2LongHashMap getLocations(long hash) {
-      return partitions[(int) (hash % PARTITION_COUNT)];
+    long preloadUses(long[] hashes, int hashCount) {
+      long sum = 0;
+      if (requestCount == 0) {
+        return sum;
+      }
+      for (int index = 0; index < hashCount; index++) {
+        sum += locations.preloadSlot(hashes[index]);
+      }
+      for (int index = 0; index < hashCount; index++) {
+        long location = locations.getLocation(hashes[index]);
+        if (location != NO_LOCATION) {
+          byte[] records = blocks.get((int) (location >>> Integer.SIZE)).records();
+          int offset = (int) location;
+          sum += records[offset] + records[Math.min(offset + RECORD_BYTES, records.length - 1)];
+        }
+      }
+      return sum;
     }
   }
 }

@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.storage.ReadMode;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -55,21 +56,21 @@ final class RisingIdSearch {
     }
     addBlocks(openBlocks, range.storedEndBlock(), blocks);
     // If the first block's IDs are all lower, so are those of every block on disk.
-    complete = searchBlocks(blocks) > 0;
+    complete = searchBlocks(range, blocks) > 0;
     return complete;
   }
 
-  /** Finishes the search, unless it is over. Blocks. */
-  void searchAll() {
+  /** Finishes the search, unless it is over. */
+  void searchAll(ReadMode mode) {
     if (!complete) {
       long lastBlock = Math.min(range.getEndBlock(), openBlocks.firstBlock()) - 1;
       Span.Blocks spanBlocks =
           lastBlock < range.firstBlock()
               ? null
-              : spans.findBlocks(counter, id, range.firstBlock(), lastBlock);
+              : spans.findBlocks(counter, id, range.firstBlock(), lastBlock, mode);
       LongArrayList blocks = new LongArrayList();
       addBlocks(spanBlocks == null ? openBlocks : spanBlocks, range.firstBlock(), blocks);
-      searchBlocks(blocks);
+      searchBlocks(range.withReadMode(mode), blocks);
       complete = true;
     }
   }
@@ -94,7 +95,7 @@ final class RisingIdSearch {
   }
 
   /** Finds the first of {@code blocks} whose IDs reach the sought one, and returns its index. */
-  private int searchBlocks(LongArrayList blocks) {
+  private int searchBlocks(BlockRange source, LongArrayList blocks) {
     uses.clear();
     int lowIndex = 0;
     // The ID column is quick to read, but also lists what rejected requests name, which can be any
@@ -103,7 +104,7 @@ final class RisingIdSearch {
       BlockRange candidate = null;
       for (int highIndex = blocks.size(); lowIndex < highIndex; ) {
         int middleIndex = (lowIndex + highIndex) >>> 1;
-        BlockRange block = range.loadBlock(blocks.getLong(middleIndex));
+        BlockRange block = source.loadBlock(blocks.getLong(middleIndex));
         if (mightReachId(block)) {
           highIndex = middleIndex;
           candidate = block;

@@ -7,6 +7,7 @@ import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.BlockReader;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
+import com.rivanne.storage.ReadMode;
 import com.rivanne.storage.RetainedFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,17 +116,17 @@ final class SpanLog {
 
     /**
      * Returns the counter's blocks in the first span by whose end its IDs had reached {@code id},
-     * or null if there is none. Blocks.
+     * or null if there is none.
      *
      * @param firstBlock a block of the first span to consider
      * @param lastBlock a block of the last span to consider
      */
     Span.@Nullable Blocks findBlocks(
-        int counter, ClientOrderId id, long firstBlock, long lastBlock) {
+        int counter, ClientOrderId id, long firstBlock, long lastBlock, ReadMode mode) {
       Span.Blocks found = null;
       long lowSpan = firstBlock / blocksPerSpan;
       long highSpan = lastBlock / blocksPerSpan;
-      try (BlockReader reader = blockLog.openReader(0)) {
+      try (BlockReader reader = blockLog.openReader(getFirstKey(lastBlock), mode)) {
         while (lowSpan <= highSpan) {
           long middleSpan = (lowSpan + highSpan) >>> 1;
           Span.Row row = null;

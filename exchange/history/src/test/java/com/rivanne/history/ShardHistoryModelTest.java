@@ -163,6 +163,7 @@ class ShardHistoryModelTest {
   private static TestReplica applyWithFaults(HistoryModel model, long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     TestReplica replica = new TestReplica(HistoryConfig.SMALL, seed, /* clusterVersion= */ 1);
+    replica.disk.setCacheHitProbability(0.45 * Math.floorMod(seed, 3));
     int[] snapshotIndex = {0};
     int taskRate = random.nextInt(1, 6);
     int index = 0;

@@ -39,6 +39,27 @@ class ShardHistoryTest {
   }
 
   @Test
+  void shouldAdmitOldRetriesWithoutAWorkerIfTheirFilesAreCachedAndCreditLasts() {
+    acceptOrders(replica, 1, 2000);
+    // Opens the files.
+    LongStream.range(1, 2000).filter(id -> id % 50 == 0).forEach(this::findOrderId);
+    replica.runAllTasks();
+    replica.disk.setCacheHitProbability(1);
+    VerdictWriter verdicts =
+        replica.history.getRequests().createVerdictWriter(() -> {}, _ -> false);
+    OrderRequest[] requests = new OrderRequest[64];
+    Arrays.setAll(requests, index -> createOrder(1001 + 17L * index));
+    verdicts.startWindow(requests, requests.length);
+
+    assertThat(verdicts.addRequest(0, requests[0], new PrefetchedRequests())).isTrue();
+    assertThat(verdicts.addRequest(1, requests[1], new PrefetchedRequests())).isTrue();
+    assertThat(verdicts.addRequest(2, requests[2], new PrefetchedRequests())).isFalse();
+
+    assertThat(replica.history.getRequests().findResult(requests[2])).isEqualTo(Lookup.PENDING);
+    assertThat(findOrderId(1035)).isEqualTo(OrderIds.createOrderId(TestReplica.SHARD, 1035));
+  }
+
+  @Test
   void shouldDistinguishIdsWithTheSameHashAndDiscardAnOutdatedPrefetch() {
     long[] ids = {599_949, 662_633};
     assertThat(hashId(ids[0])).isEqualTo(hashId(ids[1]));

@@ -12,6 +12,8 @@ public enum Traffic {
   RANDOM_IDS,
   /** As {@link #OPEN}, but client order IDs are text, and rise for nine requests in ten. */
   TEXT_IDS,
+  /** Random and random text IDs, more cancels, and 2% retries of any age. */
+  RESENDS,
   /** Books of hundreds of levels a side, and sweeps of 60 times the usual quantity. */
   DEEP_SWEEPS,
   /** Prices spread over thousands of ticks, cancels of any age, and rare very large sweeps. */
@@ -25,6 +27,14 @@ public enum Traffic {
       case RANDOM_IDS -> parseFlow("firm_skew = 0.0\nid_schemes = { sequential = 0, random = 1 }");
       case TEXT_IDS ->
           parseFlow("id_schemes = { sequential = 0, random = 0, prefixed = 90, text = 10 }");
+      case RESENDS ->
+          parseFlow(
+              """
+              mix = { passive = 48, aggressive = 34, cancel = 14, replace = 4 }
+              cancel_targets = { recent = 30, any = 65, filled = 5 }
+              id_schemes = { random = 70, text = 30 }
+              retries.any_age_share = 0.02
+              """);
       case DEEP_SWEEPS ->
           parseFlow(
                   """

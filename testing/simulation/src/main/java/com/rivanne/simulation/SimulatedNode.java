@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, its backups, and the node process that runs on it at the moment. */
 final class SimulatedNode {
+  private static final double[] CACHE_HIT_PROBABILITIES = {0, 0.5, 0.9, 1};
   private static final int MAX_FREE_BYTES_OF_FULL_DISK = 32 << 10;
 
   private record Duplicate(SimulatedHost host, StatusService status) {}
@@ -67,7 +68,9 @@ final class SimulatedNode {
     initialCluster = cluster;
     this.config = config;
     choices = run.createChoices();
-    disk = new MemoryDisk(choices.random().nextLong());
+    long diskSeed = choices.random().nextLong();
+    disk = new MemoryDisk(diskSeed);
+    disk.setCacheHitProbability(CACHE_HIT_PROBABILITIES[(int) (diskSeed & 3)]);
     logDamage = new LogDamage(disk);
     if (config.role() != Role.GATEWAY) {
       formatDisk();

@@ -38,7 +38,7 @@ class BlockLogTest {
   @Test
   void shouldKeepTheFilesOfAFewPooledReadersOpen() {
     log.enableReaderPool();
-    for (long key = 0; key < 200; key++) {
+    for (long key = 0; key < 800; key++) {
       log.appendBlock(key, createPayload(key));
       for (long readKey : List.of(key, key / 2)) {
         try (BlockReader reader = log.openReader(readKey)) {
@@ -46,12 +46,37 @@ class BlockLogTest {
         }
       }
     }
-    assertThat(log.syncFiles()).hasSizeGreaterThan(16);
-    assertThat(disk.getOpenFileCount()).isEqualTo(16);
+    assertThat(log.syncFiles()).hasSizeGreaterThan(64);
+    assertThat(disk.getOpenFileCount()).isEqualTo(64);
 
     log.close();
 
     assertThat(disk.getOpenFileCount()).isZero();
+  }
+
+  @Test
+  void shouldReadWithoutBlockingOnlyCachedBytesOfOpenFiles() {
+    log.enableReaderPool();
+    log.appendBlock(0, createPayload(0));
+    log.syncFiles();
+    disk.setCacheHitProbability(1);
+    assertThatThrownBy(() -> readFirstPayload(ReadMode.CACHED_ONLY))
+        .isInstanceOf(UncachedDataException.class);
+    assertThat(disk.getOpenFileCount()).isZero();
+
+    assertThat(readFirstPayload(ReadMode.BLOCKING)).isEqualTo(createPayload(0));
+    assertThat(readFirstPayload(ReadMode.CACHED_ONLY)).isEqualTo(createPayload(0));
+
+    disk.setCacheHitProbability(0);
+    assertThatThrownBy(() -> readFirstPayload(ReadMode.CACHED_ONLY))
+        .isInstanceOf(UncachedDataException.class);
+    assertThat(readFirstPayload(ReadMode.BLOCKING)).isEqualTo(createPayload(0));
+  }
+
+  private byte[] readFirstPayload(ReadMode mode) {
+    try (BlockReader reader = log.openReader(0, mode)) {
+      return reader.readNextBlock().payload();
+    }
   }
 
   @Test

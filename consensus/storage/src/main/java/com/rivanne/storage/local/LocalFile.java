@@ -25,11 +25,13 @@ final class LocalFile implements StorageFile {
   private final Path path;
   private final FileChannel channel;
   private final boolean isWriteThrough;
+  private final CachedFileReader cachedReader;
 
   LocalFile(Path path, FileChannel channel, boolean isWriteThrough) {
     this.path = path;
     this.channel = channel;
     this.isWriteThrough = isWriteThrough;
+    cachedReader = new CachedFileReader(path);
   }
 
   @Override
@@ -63,6 +65,11 @@ final class LocalFile implements StorageFile {
     } catch (IOException e) {
       throw new CorruptDataException(getName(), position, length, e);
     }
+  }
+
+  @Override
+  public boolean readIfCached(long position, byte[] target, int offset, int length) {
+    return cachedReader.readIfCached(position, target, offset, length);
   }
 
   @Override
@@ -114,6 +121,7 @@ final class LocalFile implements StorageFile {
 
   @Override
   public void close() {
+    cachedReader.close();
     try {
       channel.close();
     } catch (IOException e) {

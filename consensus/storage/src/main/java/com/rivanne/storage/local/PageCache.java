@@ -56,16 +56,34 @@ public final class PageCache {
     }
   }
 
-  private static void callOnPrefix(MethodHandle function, Path path, long endPosition, int flags) {
+  /** Returns a descriptor for reading, or -1. A FileChannel does not reveal its own. */
+  static int openDescriptor(Path path) {
     try (Arena arena = Arena.ofConfined()) {
-      // A FileChannel does not reveal its descriptor.
-      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
-      if (descriptor >= 0) {
-        function.invokeExact(descriptor, 0L, endPosition, flags);
-        CLOSE.invokeExact(descriptor);
-      }
+      return (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call open on " + path, e);
+    }
+  }
+
+  static void closeDescriptor(int descriptor) {
+    try {
+      CLOSE.invokeExact(descriptor);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call close on descriptor " + descriptor, e);
+    }
+  }
+
+  private static void callOnPrefix(MethodHandle function, Path path, long endPosition, int flags) {
+    int descriptor = openDescriptor(path);
+    if (descriptor < 0) {
+      return;
+    }
+    try {
+      function.invokeExact(descriptor, 0L, endPosition, flags);
     } catch (Throwable e) {
       throw new LinkageError("cannot advise the page cache about " + path, e);
+    } finally {
+      closeDescriptor(descriptor);
     }
   }
 }

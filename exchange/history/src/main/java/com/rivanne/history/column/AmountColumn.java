@@ -77,8 +77,15 @@ public final class AmountColumn {
 
     /** Reads the next pair, and returns its price. */
     public long readPrice() {
-      long word = pairs.readWord();
-      if (word == OVERFLOW_FLAG) {
+      return readPriceIf(1);
+    }
+
+    /**
+     * As {@link #readPrice} if {@code count} is 1. If it is 0, price and quantity are arbitrary.
+     */
+    public long readPriceIf(int count) {
+      long word = pairs.readWordIf(count);
+      if (word == OVERFLOW_FLAG && count != 0) {
         long price = WordPacker.decodeSigned(overflows.readWord());
         quantity = overflows.readWord();
         return price;

@@ -31,19 +31,35 @@ public final class KeyList {
   // The value of a text has the lengths of its suffix and, above that, its prefix.
   static final int LENGTH_BITS = 6;
 
+  private static final int MAX_PART_COUNT = 2;
+  // A text's location has the sign bit, the index of the key with its prefix, its column of
+  // suffixes, its offset there, and its value. It is below every word of IdWords.
+  private static final long MAX_TEXT_LOCATION = Long.MIN_VALUE / 2;
+  private static final int OFFSET_SHIFT = 2 * LENGTH_BITS;
+  private static final int COLUMN_SHIFT = 32;
+  private static final int PREFIX_INDEX_SHIFT = 40;
+  private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+  private static final int LENGTHS_MASK = (1 << OFFSET_SHIFT) - 1;
+
   private final IdWords words = new IdWords();
   private final WordReader firsts = new WordReader();
   private final WordReader highBits = new WordReader();
   private final WordReader repeats = new WordReader();
-  private final SuffixReader firstSuffixes = new SuffixReader();
-  private final SuffixReader repeatSuffixes = new SuffixReader();
+  // For each part, those of the firsts and then those of the repeats.
+  private final SuffixReader[] suffixes = new SuffixReader[2 * MAX_PART_COUNT];
+  private final byte[] text = new byte[ClientOrderId.MAX_LENGTH + Long.BYTES];
   private int[] firms = {};
+  // A word of words, or the location of a text that has not been loaded.
   private long[] ids = {};
   // For each first, the number of repeats between it and the previous one.
   private int[] skipCounts = {};
   private int count;
   private long baseNumber;
-  private long previousText;
+  private int partCount;
+
+  public KeyList() {
+    Arrays.setAll(suffixes, _ -> new SuffixReader());
+  }
 
   public int getCount() {
     return count;
@@ -54,18 +70,23 @@ public final class KeyList {
   }
 
   public void loadId(int index, ClientOrderId target) {
-    words.loadId(ids[index], target);
+    words.loadId(ids[index] < MAX_TEXT_LOCATION ? storeText(index) : ids[index], target);
   }
 
   public void clear() {
     count = 0;
+    partCount = 0;
     words.clear();
   }
 
-  /** Consumes one part of {@code source}, and appends its keys. */
+  /**
+   * Consumes one part of {@code source}, and appends its keys. A text is decoded only when it is
+   * loaded, so the array of {@code source} must not change until then.
+   */
   public void readPart(ByteReader source) {
     readColumns(source);
     decodeKeys();
+    partCount++;
   }
 
   /**
@@ -74,7 +95,10 @@ public final class KeyList {
    */
   public boolean containsId(
       ByteReader source, int firm, Predicate<ClientOrderId> condition, ClientOrderId id) {
+    clear();
     readColumns(source);
+    SuffixReader firstSuffixes = suffixes[0];
+    SuffixReader repeatSuffixes = suffixes[1];
     int repeatCount = 0;
     int precedingFirstCount = 0;
     for (int ordinal = findFirst(firm, 0); ordinal < firsts.getCount(); ) {
@@ -150,7 +174,7 @@ public final class KeyList {
       long first = firsts.getWord(ordinal);
       wideFlagSum += first & WIDE_FLAG;
       if ((first & TEXT_FLAG) != 0) {
-        firstSuffixes.overwriteText(first >>> VALUE_SHIFT);
+        suffixes[0].overwriteText(first >>> VALUE_SHIFT);
       }
     }
     highBits.skipWords((int) (wideFlagSum / WIDE_FLAG));
@@ -164,12 +188,11 @@ public final class KeyList {
 
   private void readColumns(ByteReader source) {
     baseNumber = source.readVarLong();
-    previousText = IdWords.EMPTY;
     firsts.readColumn(source);
     highBits.readColumn(source);
-    firstSuffixes.readColumn(source);
+    suffixes[2 * partCount].openColumn(source);
     repeats.readColumn(source);
-    repeatSuffixes.readColumn(source);
+    suffixes[2 * partCount + 1].openColumn(source);
   }
 
   private void decodeKeys() {
@@ -180,16 +203,26 @@ public final class KeyList {
       ids = Arrays.copyOf(ids, firms.length);
     }
     decodeFirsts(index);
+    decodeRepeats(index);
+  }
+
+  /** Neither this loop nor that of the firsts branches on the kind of an ID. */
+  private void decodeRepeats(int start) {
+    int[] keyFirms = firms;
+    long[] keyIds = ids;
+    long location = createLocation(2 * partCount + 1);
+    int index = start;
     for (int ordinal = 0; ordinal < repeats.getCount(); ordinal++, index++) {
       long repeat = repeats.getWord(ordinal);
       index += (char) repeat;
       int earlierIndex = index - (char) (repeat >>> INDEX_BITS);
       long value = repeat >>> VALUE_SHIFT;
-      firms[index] = firms[earlierIndex];
-      ids[index] =
-          (repeat & TEXT_FLAG) == 0
-              ? ids[earlierIndex] + WordPacker.decodeSigned(value)
-              : repeatSuffixes.storeText(ids[earlierIndex], value, words);
+      long textMask = getFlagMask(repeat, TEXT_FLAG);
+      long number = keyIds[earlierIndex] + WordPacker.decodeSigned(value);
+      long textId = location | ((long) earlierIndex << PREFIX_INDEX_SHIFT) | (value & LENGTHS_MASK);
+      keyFirms[index] = keyFirms[earlierIndex];
+      keyIds[index] = number ^ ((number ^ textId) & textMask);
+      location += (value & LENGTH_MASK & textMask) << OFFSET_SHIFT;
     }
   }
 
@@ -205,18 +238,59 @@ public final class KeyList {
       position += (char) repeats.getWord(ordinal);
       skips[position]++;
     }
+    int[] keyFirms = firms;
+    long[] keyIds = ids;
+    long location = createLocation(2 * partCount);
+    long previousTextIndex = 0;
+    int wideCount = 0;
     int index = start;
     for (int ordinal = 0; ordinal < firstCount; ordinal++, index++) {
       index += skips[ordinal];
       long first = firsts.getWord(ordinal);
-      long value = readValue(first);
-      firms[index] = (int) first;
-      if ((first & TEXT_FLAG) == 0) {
-        ids[index] = baseNumber + WordPacker.decodeSigned(value);
-      } else {
-        previousText = firstSuffixes.storeText(previousText, value, words);
-        ids[index] = previousText;
-      }
+      long value = first >>> VALUE_SHIFT;
+      long textMask = getFlagMask(first, TEXT_FLAG);
+      long wideMask = getFlagMask(first, WIDE_FLAG);
+      long difference = value | ((highBits.getWord(wideCount) << WIDE_LOW_BITS) & wideMask);
+      long number = baseNumber + WordPacker.decodeSigned(difference);
+      long textId = location | (previousTextIndex << PREFIX_INDEX_SHIFT) | (value & LENGTHS_MASK);
+      keyFirms[index] = (int) first;
+      keyIds[index] = number ^ ((number ^ textId) & textMask);
+      wideCount -= (int) wideMask;
+      location += (value & LENGTH_MASK & textMask) << OFFSET_SHIFT;
+      previousTextIndex ^= (previousTextIndex ^ index) & textMask;
     }
+  }
+
+  private static long createLocation(int column) {
+    return Long.MIN_VALUE | ((long) column << COLUMN_SHIFT);
+  }
+
+  /** Returns all ones if {@code word} has the single bit {@code flag}, and otherwise 0. */
+  private static long getFlagMask(long word, long flag) {
+    return (word << Long.numberOfLeadingZeros(flag)) >> (Long.SIZE - 1);
+  }
+
+  /** Assembles a text from its end, through the keys with its prefix, and returns its word. */
+  private long storeText(int index) {
+    long id = ids[index];
+    int length = getPrefixLength(id) + ((int) id & LENGTH_MASK);
+    int missingLength = length;
+    while (missingLength > 0 && id < MAX_TEXT_LOCATION) {
+      int prefixLength = getPrefixLength(id);
+      if (prefixLength < missingLength) {
+        suffixes[(byte) (id >>> COLUMN_SHIFT)].copyCharacters(
+            (int) id >>> OFFSET_SHIFT, text, prefixLength, missingLength - prefixLength);
+        missingLength = prefixLength;
+      }
+      id = ids[(char) (id >>> PREFIX_INDEX_SHIFT)];
+    }
+    long prefixWord = missingLength == 0 ? IdWords.EMPTY : id;
+    ids[index] =
+        words.storeText(prefixWord, missingLength, text, missingLength, length - missingLength);
+    return ids[index];
+  }
+
+  private static int getPrefixLength(long location) {
+    return (int) (location >>> LENGTH_BITS) & LENGTH_MASK;
   }
 }

@@ -11,6 +11,8 @@ import com.rivanne.protocol.ClientOrderId;
 final class SuffixReader {
   private static final int LENGTH_MASK = (1 << KeyList.LENGTH_BITS) - 1;
 
+  // Empty once it has been decoded.
+  private final ByteReader packedColumn = new ByteReader();
   private final WordReader column = new WordReader();
   // The current text of a scan.
   private final byte[] text = new byte[ClientOrderId.MAX_LENGTH + Long.BYTES];
@@ -18,24 +20,35 @@ final class SuffixReader {
   private byte[] characters = new byte[Long.BYTES];
   private int offset;
 
-  void readColumn(ByteReader source) {
-    column.readColumn(source);
+  /** Consumes one column of {@code source}, which is decoded when its characters are first read. */
+  void openColumn(ByteReader source) {
+    int start = source.getPosition();
+    WordReader.skipColumn(source);
+    packedColumn.wrap(source.getArray(), start, source.getPosition() - start);
+    offset = 0;
+  }
+
+  void copyCharacters(int start, byte[] target, int targetOffset, int length) {
+    System.arraycopy(getCharacters(), start, target, targetOffset, length);
+  }
+
+  private byte[] getCharacters() {
+    if (packedColumn.hasRemaining()) {
+      decodeColumn();
+    }
+    return characters;
+  }
+
+  private void decodeColumn() {
+    column.readColumn(packedColumn);
     int capacity = (column.getCount() + 1) * Long.BYTES;
     if (characters.length < capacity) {
       characters = new byte[capacity + capacity / 2];
     }
+    byte[] target = characters;
     for (int index = 0; index < column.getCount(); index++) {
-      LittleEndian.putLong(characters, index * Long.BYTES, column.getWord(index));
+      LittleEndian.putLong(target, index * Long.BYTES, column.getWord(index));
     }
-    offset = 0;
-  }
-
-  /** Stores the start of {@code prefixId} and the next suffix, and returns that text's word. */
-  long storeText(long prefixId, long lengths, IdWords words) {
-    int start = offset;
-    skipText(lengths);
-    return words.storeText(
-        prefixId, (int) (lengths >>> KeyList.LENGTH_BITS), characters, start, offset - start);
   }
 
   void skipText(long lengths) {
@@ -47,9 +60,9 @@ final class SuffixReader {
     int prefixLength = (int) (lengths >>> KeyList.LENGTH_BITS);
     int suffixLength = (int) lengths & LENGTH_MASK;
     if (suffixLength <= Long.BYTES) {
-      LittleEndian.putLong(text, prefixLength, LittleEndian.getLong(characters, offset));
+      LittleEndian.putLong(text, prefixLength, LittleEndian.getLong(getCharacters(), offset));
     } else {
-      System.arraycopy(characters, offset, text, prefixLength, suffixLength);
+      copyCharacters(offset, text, prefixLength, suffixLength);
     }
     offset += suffixLength;
     textLength = prefixLength + suffixLength;

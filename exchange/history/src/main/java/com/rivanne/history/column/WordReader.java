@@ -6,9 +6,7 @@ import com.rivanne.codec.MalformedDataException;
 
 /** Holds and iterates over a column that {@link WordPacker} wrote. Reusable and not thread-safe. */
 public final class WordReader {
-  private static final long[] EMPTY = {};
-
-  private long[] words = EMPTY;
+  private long[] words = {0};
   private int count;
   private int index;
 
@@ -19,8 +17,8 @@ public final class WordReader {
     if (count == 0) {
       return;
     }
-    if (words.length < count) {
-      words = new long[Math.max(count, 2 * words.length)];
+    if (words.length <= count) {
+      words = new long[Math.max(count + 1, 2 * words.length)];
     }
     long base = readMask(source);
     long mask = readMask(source);
@@ -31,20 +29,43 @@ public final class WordReader {
     }
   }
 
+  /** Consumes one column of {@code source} without decoding it. */
+  static void skipColumn(ByteReader source) {
+    int wordCount = readCount(source);
+    if (wordCount == 0) {
+      return;
+    }
+    readMask(source);
+    skipBits(source, wordCount, readMask(source));
+    int patchCount = readCount(source);
+    if (patchCount > 0) {
+      long rareMask = readMask(source);
+      skipBits(source, patchCount, WordPacker.getIndexMask(wordCount));
+      skipBits(source, patchCount, rareMask);
+    }
+  }
+
   public int getCount() {
     return count;
   }
 
-  /** {@code wordIndex} must be below {@link #getCount}. */
+  /** Returns an arbitrary word for a {@code wordIndex} equal to {@link #getCount}. */
   public long getWord(int wordIndex) {
     return words[wordIndex];
   }
 
   public long readWord() {
-    if (index == count) {
+    return readWordIf(1);
+  }
+
+  /** Reads a word if {@code wordCount} is 1, and returns an arbitrary one if it is 0. */
+  long readWordIf(int wordCount) {
+    long word = words[index];
+    index += wordCount;
+    if (index > count) {
       throw new MalformedDataException("column has only " + count + " words");
     }
-    return words[index++];
+    return word;
   }
 
   public void skipWords(int wordCount) {

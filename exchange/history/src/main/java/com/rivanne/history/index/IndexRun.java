@@ -6,7 +6,9 @@ import com.rivanne.codec.LittleEndian;
 import com.rivanne.storage.Checksums;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.FileFormat;
+import com.rivanne.storage.ReadMode;
 import com.rivanne.storage.StorageFile;
+import java.util.Arrays;
 
 /**
  * An immutable sorted run of entries in a segment's file: checksummed pages and then a trailer. The
@@ -50,7 +52,7 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets, int[] pageChe
   void loadPageChecksums(StorageFile file) {
     int pageCount = Math.min(getPageCount(), MAX_PAGES_PER_READ);
     for (int firstPage = 0; firstPage < getPageCount(); firstPage += pageCount) {
-      byte[] bytes = readPageBytes(file, firstPage, pageCount);
+      byte[] bytes = readPageBytes(file, ReadMode.BLOCKING, firstPage, pageCount);
       for (int page = firstPage; page < firstPage + pageCount; page++) {
         pageChecksums[page] = getStoredChecksum(bytes, firstPage, page);
       }
@@ -84,29 +86,55 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets, int[] pageChe
 
   /** Passes the entries of {@code pageCount} pages to {@code visitor}, in order. */
   void readPages(StorageFile file, int firstPage, int pageCount, EntryVisitor visitor) {
-    int position = pageOffsets[firstPage];
-    byte[] bytes = readPageBytes(file, firstPage, pageCount);
+    byte[] bytes = readPageBytes(file, ReadMode.BLOCKING, firstPage, pageCount);
     int blockBits = getBlockBits();
     for (int page = firstPage; page < firstPage + pageCount; page++) {
-      ByteReader reader =
-          verifyChecksum(
-              file, bytes, pageOffsets[page] - position, pageOffsets[page + 1] - pageOffsets[page]);
-      if (getStoredChecksum(bytes, firstPage, page) != pageChecksums[page]) {
-        throw new CorruptDataException(
-            file.getName(), "the page at position " + pageOffsets[page] + " is misplaced");
-      }
+      ByteReader reader = verifyPage(file, bytes, firstPage, page);
       long hash = getLowestHash(page);
       while (reader.hasRemaining()) {
         long code = reader.readVarLong();
         hash += code >>> blockBits;
-        visitor.visitEntry(hash, firstBlock + (code & ((1L << blockBits) - 1)));
+        visitor.visitEntry(hash, getBlock(code, blockBits));
       }
     }
   }
 
-  private byte[] readPageBytes(StorageFile file, int firstPage, int pageCount) {
-    return file.readBytes(
-        pageOffsets[firstPage], pageOffsets[firstPage + pageCount] - pageOffsets[firstPage]);
+  /** Returns the blocks that are listed under {@code hash}, in rising order. */
+  long[] findBlocks(StorageFile file, ReadMode mode, long hash) {
+    int page = getPage(hash);
+    ByteReader reader = verifyPage(file, readPageBytes(file, mode, page, 1), page, page);
+    int blockBits = getBlockBits();
+    long[] blocks = {};
+    for (long distance = hash - getLowestHash(page); distance >= 0 && reader.hasRemaining(); ) {
+      long code = reader.readVarLong();
+      distance -= code >>> blockBits;
+      if (distance == 0) {
+        blocks = Arrays.copyOf(blocks, blocks.length + 1);
+        blocks[blocks.length - 1] = getBlock(code, blockBits);
+      }
+    }
+    return blocks;
+  }
+
+  private long getBlock(long code, int blockBits) {
+    return firstBlock + (code & ((1L << blockBits) - 1));
+  }
+
+  /** Returns the entries of {@code page} in {@code bytes}, which start at {@code firstPage}. */
+  private ByteReader verifyPage(StorageFile file, byte[] bytes, int firstPage, int page) {
+    int offset = pageOffsets[page] - pageOffsets[firstPage];
+    ByteReader reader =
+        verifyChecksum(file, bytes, offset, pageOffsets[page + 1] - pageOffsets[page]);
+    if (getStoredChecksum(bytes, firstPage, page) != pageChecksums[page]) {
+      throw new CorruptDataException(
+          file.getName(), "the page at position " + pageOffsets[page] + " is misplaced");
+    }
+    return reader;
+  }
+
+  private byte[] readPageBytes(StorageFile file, ReadMode mode, int firstPage, int pageCount) {
+    return mode.readBytes(
+        file, pageOffsets[firstPage], pageOffsets[firstPage + pageCount] - pageOffsets[firstPage]);
   }
 
   /**

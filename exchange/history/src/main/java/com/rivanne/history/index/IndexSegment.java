@@ -4,11 +4,10 @@ import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.FileFormat;
 import com.rivanne.storage.PacedAppender;
+import com.rivanne.storage.ReadMode;
 import com.rivanne.storage.RetainedFile;
 import com.rivanne.storage.StorageFile;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -102,27 +101,16 @@ public final class IndexSegment {
   }
 
   /** Tests the blocks listed under {@code hash}, newest first, and returns whether one matched. */
-  public boolean searchBlocks(long hash, LongPredicate matchesBlock) {
-    Deque<Long> blocks = new ArrayDeque<>();
+  public boolean searchBlocks(long hash, ReadMode mode, LongPredicate matchesBlock) {
     List<IndexRun> written = runs;
+    boolean usesRunFilters = id.level() == 0 && KeyHasher.isRequestHash(hash);
     for (int index = written.size() - 1; index >= 0; index--) {
-      if (id.level() == 0
-          && KeyHasher.isRequestHash(hash)
-          && !runFilters.get(index).mightContain(hash)) {
+      if (usesRunFilters && !runFilters.get(index).mightContain(hash)) {
         continue;
       }
-      IndexRun run = written.get(index);
-      run.readPages(
-          getFile(),
-          run.getPage(hash),
-          1,
-          (entryHash, block) -> {
-            if (entryHash == hash) {
-              blocks.push(block);
-            }
-          });
-      while (!blocks.isEmpty()) {
-        if (matchesBlock.test(blocks.pop())) {
+      long[] blocks = written.get(index).findBlocks(getFile(), mode, hash);
+      for (int position = blocks.length - 1; position >= 0; position--) {
+        if (matchesBlock.test(blocks[position])) {
           return true;
         }
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.storage.CorruptDataException;
+import com.rivanne.storage.ReadMode;
 import com.rivanne.storage.StorageFile;
 import com.rivanne.testkit.disk.MemoryDisk;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ class IndexSegmentTest {
     }
     segment.appendTable(table, 1);
 
-    assertThat(segment.searchBlocks(0, _ -> true)).isTrue();
+    assertThat(segment.searchBlocks(0, ReadMode.BLOCKING, _ -> true)).isTrue();
     int[] offsets = segment.getRuns().getFirst().pageOffsets();
     try (StorageFile file = disk.getRoot().openFile(ID.getFileName())) {
       byte[] page = file.readBytes(offsets[1], offsets[2] - offsets[1]);
@@ -35,7 +36,7 @@ class IndexSegmentTest {
       file.write(offsets[0], page, 0, page.length);
     }
 
-    assertThatThrownBy(() -> segment.searchBlocks(0, _ -> true))
+    assertThatThrownBy(() -> segment.searchBlocks(0, ReadMode.BLOCKING, _ -> true))
         .isInstanceOf(CorruptDataException.class);
   }
 }

@@ -2,6 +2,7 @@ package com.rivanne.testkit.disk;
 
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.StorageException;
+import com.rivanne.storage.StorageFile;
 import com.rivanne.storage.SyncRecord;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -30,6 +31,8 @@ public final class MemoryDisk {
   private final int alignmentBytes;
   private final SortedMap<String, DirectoryEntries> directoriesByPrefix = new TreeMap<>();
   private final RandomGenerator lineageRandom;
+  private final RandomGenerator cacheRandom;
+  private double cacheHitProbability;
   // The memory of the machine, which survives everything but a reboot.
   private ByteBuffer syncRecordMemory = ByteBuffer.allocate(SyncRecord.BYTES);
   private long capacityBytes = UNLIMITED;
@@ -52,6 +55,16 @@ public final class MemoryDisk {
     this.alignmentBytes = alignmentBytes;
     this.random = new SplittableRandom(seed);
     lineageRandom = new SplittableRandom(seed).split();
+    cacheRandom = new SplittableRandom(~seed);
+  }
+
+  /** Sets how often {@link StorageFile#readIfCached} succeeds, which at first is never. */
+  public synchronized void setCacheHitProbability(double probability) {
+    cacheHitProbability = probability;
+  }
+
+  boolean drawCacheHit() {
+    return cacheRandom.nextDouble() < cacheHitProbability;
   }
 
   public Directory getRoot() {

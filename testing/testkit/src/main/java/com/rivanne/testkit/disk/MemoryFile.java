@@ -52,6 +52,20 @@ final class MemoryFile implements StorageFile {
   }
 
   @Override
+  public boolean readIfCached(long position, byte[] target, int offset, int length) {
+    synchronized (disk) {
+      boolean isCached =
+          position + length <= getLength()
+              && inode.isReadable(Math.toIntExact(position), length)
+              && disk.drawCacheHit();
+      if (isCached) {
+        inode.read(Math.toIntExact(position), target, offset, length);
+      }
+      return isCached;
+    }
+  }
+
+  @Override
   public void write(long position, byte[] source, int offset, int length) {
     if (isWriteThrough && (position | length) % MemoryDisk.BLOCK_BYTES != 0) {
       throw new IllegalArgumentException(

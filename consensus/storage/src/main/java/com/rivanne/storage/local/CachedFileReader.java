@@ -1,0 +1,76 @@
+package com.rivanne.storage.local;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/**
+ * Reads a file with {@code preadv2} and {@code RWF_NOWAIT}, which fails instead of waiting for the
+ * device. On a file system without that flag, every read fails. Thread-safe.
+ */
+final class CachedFileReader {
+  private static final int RWF_NOWAIT = 8;
+  private static final int UNOPENED = -2;
+  private static final int UNAVAILABLE = -1;
+  // The buffer starts with a struct iovec, padded to a cache line.
+  private static final int DATA_OFFSET = 64;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final ThreadLocal<MemorySegment> BUFFERS =
+      ThreadLocal.withInitial(
+          () -> Arena.ofAuto().allocate(DATA_OFFSET + MAX_CHUNK_BYTES, DATA_OFFSET));
+  private static final MethodHandle READ_VECTOR =
+      Libc.linkFunction(
+          "preadv2",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+
+  private final Path path;
+  private int descriptor = UNOPENED;
+
+  /** The caller keeps the file open, so that opening it again needs no device access. */
+  CachedFileReader(Path path) {
+    this.path = path;
+  }
+
+  /** Returns whether all {@code length} bytes were read. */
+  synchronized boolean readIfCached(long position, byte[] target, int offset, int length) {
+    if (descriptor == UNOPENED) {
+      descriptor = PageCache.openDescriptor(path);
+    }
+    if (descriptor == UNAVAILABLE) {
+      return false;
+    }
+    MemorySegment buffer = BUFFERS.get();
+    for (int start = 0; start < length; start += MAX_CHUNK_BYTES) {
+      int chunkBytes = Math.min(length - start, MAX_CHUNK_BYTES);
+      if (readChunk(buffer, position + start, chunkBytes) != chunkBytes) {
+        return false;
+      }
+      MemorySegment.copy(buffer, JAVA_BYTE, DATA_OFFSET, target, offset + start, chunkBytes);
+    }
+    return true;
+  }
+
+  synchronized void close() {
+    if (descriptor >= 0) {
+      PageCache.closeDescriptor(descriptor);
+    }
+    descriptor = UNAVAILABLE;
+  }
+
+  private long readChunk(MemorySegment buffer, long position, int byteCount) {
+    buffer.set(JAVA_LONG, 0, buffer.address() + DATA_OFFSET);
+    buffer.set(JAVA_LONG, Long.BYTES, byteCount);
+    try {
+      return (long) READ_VECTOR.invokeExact(descriptor, buffer, 1, position, RWF_NOWAIT);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call preadv2 on " + path, e);
+    }
+  }
+}
