@@ -18,7 +18,9 @@ final class WarmUpPolicy {
   private static final String ENABLED_PROPERTY = "rivanne.warmUp";
 
   private static final int MIN_SHARD_COUNT = 32;
-  private static final int MIN_CPUS_PER_NODE = 6;
+  // So 32 CPUs suffice for three matching nodes and up to four gateways.
+  private static final int MIN_CPUS_PER_NODE = 4;
+  private static final int MIN_CPUS_PER_HOST = 2;
   private static final long MIN_FREE_DISK_BYTES_PER_NODE = 1L << 30;
   // Clients spread over all gateways, so a few show whether the venue trades.
   private static final int MAX_POLLED_GATEWAY_COUNT = 8;
@@ -50,7 +52,7 @@ final class WarmUpPolicy {
             .count();
     boolean isLarge =
         deployment.config().getShardCount() >= MIN_SHARD_COUNT
-            && cpuCount >= MIN_CPUS_PER_NODE * nodeCount;
+            && cpuCount >= MIN_CPUS_PER_HOST + MIN_CPUS_PER_NODE * nodeCount;
     long reservedDiskBytes = (long) deployment.storage().minFreeDiskMib() << 20;
     return node.role() != Role.LEDGER
         && Boolean.parseBoolean(System.getProperty(ENABLED_PROPERTY, String.valueOf(isLarge)))

@@ -31,6 +31,15 @@ class WarmUpPolicyTest {
     assertThat(createPolicy(8, "matching-1").shouldWarmUp(32, 10 * GIB)).isFalse();
   }
 
+  @Test
+  void shouldWarmUpAClusterWithAGatewayInEachZone() {
+    Deployment deployment =
+        new ClusterPlan(64, 3, 3, 1, List.of()).createDeployment(new Machine(32, 64 * GIB));
+    var policy = new WarmUpPolicy(deployment, deployment.getNode("gateway-3"));
+
+    assertThat(policy.shouldWarmUp(32, 10 * GIB)).isTrue();
+  }
+
   /** Behind NAT, no interface of the machine has the advertised address. */
   @Test
   void shouldCountTheNodesOfItsHostByTheirAdvertisedAddresses() {
@@ -44,9 +53,9 @@ class WarmUpPolicyTest {
     var deployment = new Deployment(config, addresses);
     var policy = new WarmUpPolicy(deployment, deployment.getNode("matching-1"));
 
-    assertThat(policy.shouldWarmUp(12, 3 * GIB)).isTrue();
-    assertThat(policy.shouldWarmUp(11, 3 * GIB)).isFalse();
-    assertThat(policy.shouldWarmUp(12, 3 * GIB - 1)).isFalse();
+    assertThat(policy.shouldWarmUp(10, 3 * GIB)).isTrue();
+    assertThat(policy.shouldWarmUp(9, 3 * GIB)).isFalse();
+    assertThat(policy.shouldWarmUp(10, 3 * GIB - 1)).isFalse();
   }
 
   @Test
