@@ -63,8 +63,11 @@ hidden byte goal_is_unreachable;
 #define MAX_BOOT_ID (4 * MAX_STARTS + 3)
 
 #define VOTER_SET(version) ((version) == 0 -> BIT(VOTERS) - 1 : ((version) == 1 -> 15 : 13))
+/* Membership.getRetainedIds. */
+#define RETAINED_VOTERS 5
 #define IS_MAJORITY(nodes, version) \
-  (2 * COUNT_RANKS((nodes) & VOTER_SET(version)) > COUNT_RANKS(VOTER_SET(version)))
+  (2 * COUNT_RANKS((nodes) & VOTER_SET(version)) > COUNT_RANKS(VOTER_SET(version)) \
+   || ((version) == 1 && IS_SUBSET(RETAINED_VOTERS, (nodes))))
 
 /* Phases. */
 #define DOWN 0

@@ -15,7 +15,8 @@
 #include "include/common.pml"
 
 mtype = { restatement, stored_by_majority, same_membership_votes,
-          same_membership_handshake, entries_on_remaining_voters, electing_learners };
+          same_membership_handshake, entries_on_remaining_voters, electing_learners,
+          planned_demotion };
 
 #ifndef VOTERS
 #define VOTERS 3
@@ -45,6 +46,8 @@ byte voters[MAX_MEMBERSHIPS];
 byte non_members[MAX_MEMBERSHIPS];
 /* The learner that has left two voters, or may join them. Otherwise empty. */
 byte learners[MAX_MEMBERSHIPS];
+/* Membership.getRetainedIds. */
+byte retained[MAX_MEMBERSHIPS];
 byte membership_count = 1;
 
 byte term[NODES] = 1;
@@ -65,7 +68,7 @@ byte rollback_count;
 byte node;
 byte other;
 
-hidden byte peer, is_valid, is_trusted, new_voters, new_learners;
+hidden byte peer, is_valid, is_trusted, new_voters, new_learners, new_retained;
 hidden byte one_leader_per_term, no_lost_entry;
 
 #define IS_NEWER(left, right) \
@@ -76,7 +79,10 @@ hidden byte one_leader_per_term, no_lost_entry;
 /* Membership.getElectorIds. */
 #define ELECTORS (VOTERS_OF(node) | HAS_GUARD(electing_learners) * LEARNERS)
 #define LEARNERS learners[membership[node]]
-#define IS_MAJORITY(set) (2 * COUNT_RANKS((set) & VOTERS_OF(node)) > COUNT_RANKS(VOTERS_OF(node)))
+#define RETAINED retained[membership[node]]
+#define IS_MAJORITY(set) \
+  (2 * COUNT_RANKS((set) & VOTERS_OF(node)) > COUNT_RANKS(VOTERS_OF(node)) \
+   || (RETAINED != 0 && IS_SUBSET(RETAINED, (set))))
 #define LEADS CONTAINS(leaders, node)
 
 /* Leader.advanceMembership and Leader.isEstablished. */
@@ -144,7 +150,7 @@ inline run_election() {
      won_terms = won_terms | BIT(term[node]);
      start_leading();
      if
-     :: !CONTAINS(VOTERS_OF(node), node) -> change_voters(BIT(node), false, 0)
+     :: !CONTAINS(VOTERS_OF(node), node) -> change_voters(BIT(node), false, 0, 0)
      :: else
      fi
   :: else
@@ -191,6 +197,7 @@ inline create_membership(may_drop) {
   membership_version[membership_count] = membership_version[membership[node]] + 1;
   voters[membership_count] = new_voters;
   learners[membership_count] = (COUNT_RANKS(new_voters) == 2) * new_learners;
+  retained[membership_count] = new_retained;
   non_members[membership_count] = (may_drop) * ((BIT(NODES) - 1) & ~new_voters);
   membership[node] = membership_count;
   membership_count++;
@@ -232,7 +239,8 @@ inline send_heartbeat() {
   fi
 }
 
-inline change_voters(changed_voters, may_drop, kept_learners) {
+inline change_voters(changed_voters, may_drop, kept_learners, retained_voters) {
+  new_retained = retained_voters;
   new_learners = kept_learners;
   new_voters = VOTERS_OF(node) ^ changed_voters;
   create_membership(may_drop)
@@ -257,12 +265,19 @@ inline delete_replica() {
 #define REMAINING_VOTERS (VOTERS_OF(node) & ~BIT(other))
 #define MAY_DEMOTE \
   (CONTAINS(VOTERS_OF(node), other) && COUNT_RANKS(REMAINING_VOTERS) >= MIN_VOTERS \
+   && GUARD(planned_demotion, !CONTAINS(RETAINED, other)) \
    && GUARD(entries_on_remaining_voters, \
             2 * COUNT_RANKS(entry_acks[node] & REMAINING_VOTERS) > COUNT_RANKS(REMAINING_VOTERS)))
 #define MAY_PROMOTE \
   (!CONTAINS(VOTERS_OF(node) | non_members[membership[node]], other) \
    && (COUNT_RANKS(VOTERS_OF(node)) > 2 || CONTAINS(LEARNERS, other)) \
    && phase[other] == TRUSTED && CONTAINS(membership_acks[node], other))
+/* Promotes the only node that is no voter, and retains the two voters in the set `other`. */
+#define JOINING (VOTERS_OF(node) == 7 -> 3 : (VOTERS_OF(node) == 11 -> 2 : VOTERS_OF(node) == 13))
+#define MAY_EXCHANGE \
+  (COUNT_RANKS(VOTERS_OF(node)) == 3 && COUNT_RANKS(other) == 2 && IS_SUBSET(other, VOTERS_OF(node)) \
+   && non_members[membership[node]] == 0 && phase[JOINING] == TRUSTED \
+   && CONTAINS(membership_acks[node], JOINING))
 #define MAY_ADD_LEARNER (COUNT_RANKS(VOTERS_OF(node)) == 2 && !CONTAINS(VOTERS_OF(node), other))
 #define MAY_ROLL_BACK \
   (rollback_count < MAX_ROLLBACKS && IS_SUBSET(rolled_back, BIT(node)) \
@@ -285,11 +300,12 @@ active proctype group() {
        STEP(IS_PEER, deliver_message(node, other))
        STEP(FOLLOWS, send_append())
        STEP(FOLLOWS, send_heartbeat())
-       STEP(other == 0 && MAY_CREATE && !IS_RESTATED, change_voters(0, false, LEARNERS))
-       STEP(other == 0 && MAY_CHANGE, change_voters(0, true, 0))
-       STEP(IS_PEER && MAY_CHANGE && MAY_ADD_LEARNER, change_voters(0, false, BIT(other)))
+       STEP(other == 0 && MAY_CREATE && !IS_RESTATED, change_voters(0, false, LEARNERS, RETAINED))
+       STEP(other == 0 && MAY_CHANGE, change_voters(0, true, 0, 0))
+       STEP(IS_PEER && MAY_CHANGE && MAY_ADD_LEARNER, change_voters(0, false, BIT(other), 0))
        STEP(IS_PEER && MAY_CHANGE && (MAY_DEMOTE || MAY_PROMOTE),
-            change_voters(BIT(other), false, BIT(other)))
+            change_voters(BIT(other), false, BIT(other), 0))
+       STEP(MAY_CHANGE && MAY_EXCHANGE, change_voters(BIT(JOINING), false, 0, other))
        STEP(other == 0 && CONTAINS(non_members[membership[node]], node), delete_replica())
        STEP(MAY_ROLL_BACK, roll_back(false))
        STEP(MAY_ROLL_BACK, roll_back(true))

@@ -28,10 +28,22 @@ shards evenly over three zones, and with six, most `move` commands that worked b
 surplus voter. From A1 B1 C1 it could reach A1 A2 C1, and stay there for the whole download of B2. The first design missed this, because both ends of
 the revision keep the rule. `MoveSequencer` now gives each such move a revision. Pairing the voters inside Raft would have needed the labels there.
 
-One window remains. A move within a zone passes through four voters, two of them in that zone, and the alternative, two voters, needs both other zones.
-No order of single changes avoids it. Joint consensus would, because A and B are a majority of both A B C and A B D, but the arguments
-about old disks all rest on plain majorities, and were not redone. Refusing such moves would forbid every move in a cluster of three zones. The window does not
-include the copy, loses no data, and shows in `status`. A handover before the promotion would shorten it by about three syncs, and was not built.
+One window remained in release 0.4.0. A move within a zone passes through four voters, two of them in that zone, and the alternative, two voters, needs both other zones.
+No order of single changes with plain majorities avoids it.
+
+| Option | Outcome |
+|---|---|
+| Refuse such moves | Rejected: it would forbid every move in a cluster of three zones. |
+| A handover before the promotion | Not built: it only shortens the window, by about three syncs. |
+| Joint consensus with two lists in the membership | Not built: a new format, and so a cluster version to wait for. |
+| **The same quorums, derived from the membership as it is** | Chosen. |
+
+Between A B C and A B D, the joint quorums are any three of the four, and A B. The promoted voter is last in the list and the target names the others, so
+`Membership.getRetainedIds` needs no new field and no zone label. Every plain quorum is still one, so a replica of either rule is safe beside the other.
+I had assumed that the arguments about old disks rest on plain majorities. They only use that quorums overlap, and three voters already overlap in one replica.
+
+The rule has one new obligation: neither A nor B may be demoted next, or C D could elect a leader without an entry that A B committed. Spin finds that loss without
+the guard. A changed target therefore first takes a step that returns to plain majorities, and a leader finishes the exchange before that if it can.
 
 ## Clients
 

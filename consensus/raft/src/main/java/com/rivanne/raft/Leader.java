@@ -25,6 +25,8 @@ final class Leader {
   private LogSender[] senders = {};
   // Scratch space with one element for each voter.
   private long[] quorumValues = {};
+  // The indexes in quorumValues of Membership.getRetainedIds.
+  private int[] retainedIndexes = {};
   // A follower that has the log through this recent commit index counts as caught up.
   private long catchUpIndex;
   // The last entry whose commit the followers must learn at once.
@@ -199,7 +201,7 @@ final class Leader {
 
   private void advanceMembership() {
     Membership current = local.getMembership();
-    Placement target = local.getTarget();
+    Placement target = canFinishExchange(current) ? current.target() : local.getTarget();
     boolean isDone = target.revision() == current.target().revision() && current.hasReachedTarget();
     if (isDone || transferTarget != null || log.getCommitIndex() < termStartIndex) {
       return;
@@ -215,6 +217,15 @@ final class Leader {
         startTransfer(target.nodeIds()::contains);
       }
     }
+  }
+
+  /** A newer target waits for that, because its first step would need three of the four voters. */
+  private boolean canFinishExchange(Membership current) {
+    if (current.getRetainedIds().isEmpty()) {
+      return false;
+    }
+    var planner = new MembershipPlanner(current, current.target(), config.localId(), this::isReady);
+    return current.voterIds().stream().anyMatch(planner::canDemote);
   }
 
   /**
@@ -259,6 +270,10 @@ final class Leader {
   private void updateSenders() {
     senders = local.getPeerIds().stream().map(this::findOrCreateSender).toArray(LogSender[]::new);
     quorumValues = new long[local.getMembership().voterIds().size()];
+    retainedIndexes =
+        local.getMembership().getRetainedIds().stream()
+            .mapToInt(id -> id == config.localId() ? quorumValues.length - 1 : findSenderIndex(id))
+            .toArray();
   }
 
   private LogSender findOrCreateSender(int peerId) {
@@ -270,14 +285,19 @@ final class Leader {
     return findMajorityValue(context.writes().getDurableIndex(), LogSender::getMatchIndex);
   }
 
-  /** Returns the highest value that a majority of the voters has reached. */
+  /** Returns the highest value that a quorum of the voters has reached. */
   private long findMajorityValue(long localValue, ToLongFunction<LogSender> followerValue) {
     for (int index = 0; index < quorumValues.length - 1; index++) {
       quorumValues[index] = followerValue.applyAsLong(senders[index]);
     }
     quorumValues[quorumValues.length - 1] = localValue;
+    long retainedValue =
+        retainedIndexes.length == 0
+            ? Long.MIN_VALUE
+            : Math.min(quorumValues[retainedIndexes[0]], quorumValues[retainedIndexes[1]]);
     Arrays.sort(quorumValues);
-    return quorumValues[quorumValues.length - local.getMembership().getMajority()];
+    return Math.max(
+        retainedValue, quorumValues[quorumValues.length - local.getMembership().getMajority()]);
   }
 
   /** Returns -1 for a node that is not a follower. */

@@ -15,6 +15,10 @@ import java.util.stream.Stream;
  * campaigns and becomes a voter. An empty disk halts two voters during a change from or to one
  * voter.
  *
+ * <p>While one of three voters is being exchanged, there are four, and a quorum is any set that is
+ * a majority both of the three before and of the three after: any three, or the two that remain.
+ * So the group survives the loss of a zone that has both the leaving and the joining voter.
+ *
  * @param term the term of the leader that created it
  * @param version rises with every change; 0 marks a guess of a replica with empty storage
  * @param voterIds earlier voters campaign first when the group is known to have no leader
@@ -129,6 +133,23 @@ public record Membership(
     }
     boolean isDemotionNext = voterIds.size() > target.nodeIds().size();
     return Math.min(previousVoterCount, voterIds.size() - (isDemotionNext ? 1 : 0));
+  }
+
+  /**
+   * Returns the two voters that are a quorum by themselves during an exchange, and otherwise none.
+   * An exchange lasts from the promotion of the last voter until the next step.
+   */
+  List<Integer> getRetainedIds() {
+    boolean isExchange =
+        voterIds.size() == 4
+            && previousVoterCount == 3
+            && learnerIds.isEmpty()
+            && target.nodeIds().size() == 3
+            && voterIds.containsAll(target.nodeIds())
+            && target.nodeIds().contains(voterIds.getLast());
+    return isExchange
+        ? target.nodeIds().stream().filter(id -> !id.equals(voterIds.getLast())).toList()
+        : List.of();
   }
 
   int getMajority() {

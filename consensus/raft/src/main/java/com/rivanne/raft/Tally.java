@@ -54,7 +54,11 @@ final class Tally {
         collectAnswers().stream()
             .filter(answer -> answer.hasTrust(Trust.TRUSTED) && membership.isVoter(answer.nodeId))
             .toList();
-    return containsAgreeingSet(trusted, membership.getMajority());
+    List<Integer> retainedIds = membership.getRetainedIds();
+    List<Answer> retained =
+        trusted.stream().filter(answer -> retainedIds.contains(answer.nodeId)).toList();
+    return containsAgreeingSet(trusted, membership.getMajority())
+        || (!retainedIds.isEmpty() && containsAgreeingSet(retained, retainedIds.size()));
   }
 
   boolean isUnanimous() {

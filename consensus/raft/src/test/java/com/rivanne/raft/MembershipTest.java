@@ -3,7 +3,10 @@ package com.rivanne.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes 0 to 2 start as the voters, and nodes 3 to 5 are spare. */
 class MembershipTest {
@@ -99,6 +102,50 @@ class MembershipTest {
 
     assertThat(group.getLeaderIds()).isEmpty();
     assertThat(group.getReplica(0).getStatus().waitReason()).isEqualTo(WaitReason.MAJORITY_DAMAGED);
+  }
+
+  /** The leaving voter and node 3 share a zone, and every other node has its own. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "0, 2", "2, 0", "2, 1", "2, 2"})
+  void shouldSurviveTheLossOfAnyZoneDuringAnExchange(int leavingId, int lostId) {
+    List<Integer> targetIds = Stream.of(0, 1, 2, 3).filter(id -> id != leavingId).toList();
+    group.replicateCommand(0, "a");
+    group.getReplica(0).requestPlacement(new Placement(1, targetIds));
+    group.runUntil(() -> group.getReplica(1).getMembership().voterIds().size() == 4);
+
+    group.getNode(lostId).crashProcess();
+    if (lostId == leavingId) {
+      group.getNode(3).crashProcess();
+    }
+    group.runUntilStable();
+    group.replicateCommand(group.getLeader().id, "b");
+
+    assertThat(group.getAppliedCommands(group.getLeader().id)).containsExactly("a", "b");
+    assertThat(group.getLeader().replica.getMembership().voterIds()).isEqualTo(targetIds);
+  }
+
+  @Test
+  void shouldNotCommitOnTheTwoExchangedVotersAlone() {
+    group.getReplica(0).requestPlacement(new Placement(1, List.of(1, 2, 3)));
+    group.runUntil(() -> group.getReplica(3).getMembership().voterIds().size() == 4);
+    group.isolateNodes(0, 3);
+
+    group.replicateCommand(0, "a");
+
+    assertThat(group.getReplica(3).getLastIndex()).isEqualTo(group.getReplica(0).getLastIndex());
+    assertThat(group.getAppliedCommands(0)).isEmpty();
+  }
+
+  @Test
+  void shouldFinishAnExchangeBeforeItAdoptsANewerTarget() {
+    group.getReplica(0).requestPlacement(new Placement(1, List.of(0, 1, 3)));
+    group.runUntil(() -> group.getReplica(1).getMembership().voterIds().size() == 4);
+    List.of(2, 3).forEach(id -> group.getNode(id).crashProcess());
+
+    group.getReplica(0).requestPlacement(new Placement(2, List.of(0, 1, 4)));
+    group.runUntilStable();
+
+    assertThat(group.getReplica(0).getMembership().voterIds()).containsExactly(0, 1, 4);
   }
 
   @Test
