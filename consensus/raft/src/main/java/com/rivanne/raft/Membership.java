@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * voter.
  *
  * <p>While one of three voters is being exchanged, there are four, and a quorum is any set that is
- * a majority both of the three before and of the three after: any three, or the two that remain.
- * So the group survives the loss of a zone that has both the leaving and the joining voter.
+ * a majority both of the three before and of the three after: any three, or the two that remain. So
+ * the group survives the loss of a zone that has both the leaving and the joining voter.
  *
  * @param term the term of the leader that created it
  * @param version rises with every change; 0 marks a guess of a replica with empty storage

@@ -8,6 +8,7 @@ import com.rivanne.simulation.history.History;
 import com.rivanne.testkit.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,6 +59,19 @@ class SlowNodeTest {
     if (role == Role.MATCHING) {
       scenario.waitUntil(node::isLeading);
     }
+    scenario.finishRun();
+  }
+
+  @Test
+  void shouldLeaveAThrottledNodeWithinHalfASecond() {
+    scenario.runFor(DETECTION_TIME);
+    SimulatedNode node = findLeader(Role.MATCHING);
+
+    Runnable repair = node.getHost().throttleCpu();
+    scenario.runFor(Duration.ofMillis(500));
+
+    assertThat(node.getLatestGroups()).isNotEmpty().noneMatch(GroupStatus::leading);
+    repair.run();
     scenario.finishRun();
   }
 

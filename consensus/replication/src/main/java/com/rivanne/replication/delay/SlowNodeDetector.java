@@ -13,21 +13,24 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A node is <em>slow</em> once its delay has exceeded 5 ms plus four times the median of its
  * peers' delays for 300 ms, and until it has not for 5 s. That time doubles with each relapse, up
- * to 320 s.
+ * to 320 s. With 40 ms in place of the 5, 80 ms suffice, if two peers can share its leaders.
  */
 public final class SlowNodeDetector {
   private static final long MIN_EXCESS_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int MIN_RATIO = 4;
   // Peers that slow down at the same time announce their delays meanwhile.
   private static final long CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long SEVERE_EXCESS_NS = TimeUnit.MILLISECONDS.toNanos(40);
+  // Longer than the interval between two samples, so it takes a third severe one.
+  private static final long SEVERE_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(80);
   private static final long MIN_HOLD_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long MAX_HOLD_NS = TimeUnit.SECONDS.toNanos(320);
 
   private final long[] loopDelaysNs;
   private final long[] syncDelaysNs;
+  private final Excess excess = new Excess(CONFIRMATION_NS);
+  private final Excess severeExcess = new Excess(SEVERE_CONFIRMATION_NS);
   private volatile boolean isSlow;
-  private boolean isExceeding;
-  private long excessStartNs;
   private long holdNs;
   private long lastSlowTimeNs;
 
@@ -55,13 +58,10 @@ public final class SlowNodeDetector {
   public synchronized void compareDelays(long nowNs, long delayNs, long[] peerDelaysNs) {
     long peerDelayNs =
         peerDelaysNs.length == 0 ? delayNs : sortCopy(peerDelaysNs)[peerDelaysNs.length / 2];
-    if (delayNs <= MIN_EXCESS_NS + MIN_RATIO * peerDelayNs) {
-      isExceeding = false;
-    } else if (!isExceeding) {
-      isExceeding = true;
-      excessStartNs = nowNs;
-    }
-    if (isExceeding && nowNs - excessStartNs >= CONFIRMATION_NS) {
+    long excessNs = delayNs - MIN_RATIO * peerDelayNs;
+    boolean isConfirmed = excess.recordSample(nowNs, excessNs > MIN_EXCESS_NS);
+    boolean isSevere = excessNs > SEVERE_EXCESS_NS && peerDelaysNs.length > 1;
+    if (severeExcess.recordSample(nowNs, isSevere) || isConfirmed) {
       if (!isSlow) {
         boolean isRelapse = nowNs - lastSlowTimeNs < 2 * MAX_HOLD_NS;
         holdNs = Math.clamp(isRelapse ? 2 * holdNs : 0, MIN_HOLD_NS, MAX_HOLD_NS);
@@ -81,5 +81,22 @@ public final class SlowNodeDetector {
 
   private static long[] sortCopy(long[] values) {
     return Arrays.stream(values).sorted().toArray();
+  }
+
+  private static final class Excess {
+    private final long confirmationNs;
+    private boolean isExceeding;
+    private long startNs;
+
+    Excess(long confirmationNs) {
+      this.confirmationNs = confirmationNs;
+    }
+
+    /** Returns whether every sample has exceeded for at least {@code confirmationNs}. */
+    boolean recordSample(long nowNs, boolean exceeds) {
+      startNs = isExceeding ? startNs : nowNs;
+      isExceeding = exceeds;
+      return exceeds && nowNs - startNs >= confirmationNs;
+    }
   }
 }

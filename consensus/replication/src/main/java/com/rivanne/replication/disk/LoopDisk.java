@@ -150,7 +150,7 @@ public final class LoopDisk {
   }
 
   public long computeSyncDelayNs() {
-    return syncDelays.computeMeanNs(loop.getTimeNs());
+    return syncDelays.computeDelayNs(loop.getTimeNs());
   }
 
   private void completeSubmission() {

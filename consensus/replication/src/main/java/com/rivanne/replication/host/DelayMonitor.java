@@ -4,7 +4,6 @@ import com.rivanne.replication.delay.DelayWindow;
 import com.rivanne.replication.delay.SlowNodeDetector;
 import com.rivanne.replication.leadership.LeadershipPolicy;
 import com.rivanne.replication.loop.LoopContext;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Gives the {@link SlowNodeDetector} the delays of one event loop: the lateness of its timer, the
@@ -17,9 +16,6 @@ import java.util.concurrent.TimeUnit;
  * fastest peer's round trips. A node's is the median of its loops plus the sync.
  */
 final class DelayMonitor {
-  private static final long INTERVAL_NS =
-      TimeUnit.MILLISECONDS.toNanos(LeadershipPolicy.CHECK_INTERVAL_MS);
-
   private final LoopContext context;
   private final DelayWindow lateness = new DelayWindow();
   private long previousTimeNs;
@@ -29,12 +25,21 @@ final class DelayMonitor {
     previousTimeNs = context.loop().getTimeNs();
   }
 
-  /** Call once in each {@link LeadershipPolicy#CHECK_INTERVAL_MS}. */
-  void checkDelays() {
+  /** Returns the time of the last call of {@link #checkDelays}. */
+  long getCheckTimeNs() {
+    return previousTimeNs;
+  }
+
+  /**
+   * Call once in each {@link LeadershipPolicy#CHECK_INTERVAL_MS}.
+   *
+   * @param scheduledNs the sum of the delays of the timers since the last call
+   */
+  void checkDelays(long scheduledNs) {
     long nowNs = context.loop().getTimeNs();
-    lateness.recordDelay(nowNs, nowNs - previousTimeNs - INTERVAL_NS);
+    lateness.recordDelay(nowNs, nowNs - previousTimeNs - scheduledNs);
     previousTimeNs = nowNs;
-    long loopDelayNs = lateness.computeMeanNs(nowNs) + context.network().computeNetworkDelayNs();
+    long loopDelayNs = lateness.computeDelayNs(nowNs) + context.network().computeNetworkDelayNs();
     SlowNodeDetector detector = context.leadershipFlags().getSlowNodeDetector();
     long nodeDelayNs =
         detector.recordLoopDelays(

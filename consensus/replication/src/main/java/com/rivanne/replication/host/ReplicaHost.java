@@ -31,8 +31,8 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class ReplicaHost {
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(HostedReplica.TICK_MS);
-  private static final int TICKS_PER_HEALTH_CHECK =
-      LeadershipPolicy.CHECK_INTERVAL_MS / HostedReplica.TICK_MS;
+  private static final long HEALTH_CHECK_INTERVAL_NS =
+      TimeUnit.MILLISECONDS.toNanos(LeadershipPolicy.CHECK_INTERVAL_MS);
   // The longest time for which a follower lets entries accumulate.
   private static final int TICKS_PER_BATCH = 3;
   // Once a health check has moved this many records, further compactions wait for the next.
@@ -50,6 +50,7 @@ public final class ReplicaHost {
   private List<HostedReplica> markedReplicas = new ArrayList<>();
   private List<HostedReplica> flushingReplicas = new ArrayList<>();
   private long tickCount;
+  private long checkedTickCount;
   private int hostNodesRevision = -1;
   private List<Integer> hostNodeIds = List.of();
 
@@ -227,8 +228,11 @@ public final class ReplicaHost {
         applyScheduler.scheduleBatch(replica);
       }
     }
-    if (++tickCount % TICKS_PER_HEALTH_CHECK == 0) {
-      delayMonitor.checkDelays();
+    tickCount++;
+    // A starved loop runs few ticks, and must not take longer to give up its leaders.
+    if (context.loop().getTimeNs() - delayMonitor.getCheckTimeNs() >= HEALTH_CHECK_INTERVAL_NS) {
+      delayMonitor.checkDelays((tickCount - checkedTickCount) * TICK_NS);
+      checkedTickCount = tickCount;
       HeapBudget budget = nodeReplicas.computeHeapBudget(context.host());
       context.disk().setMemoryLow(budget.isExceeded());
       context.disk().setStateNearHeapLimit(budget.isStateNearLimit());
