@@ -4,10 +4,9 @@ import com.rivanne.history.index.MemoryKeyHasher;
 import java.util.Arrays;
 
 /**
- * A fixed-size part of an {@link EndedIdCache}: keys in the order of their addition. A lookup scans
- * them from the end, which suffices while late cancels are rare and name orders that have just
- * ended. Once the scans have cost as much as an index would, the keys are chained by hash, and
- * while lookups stay frequent, later keys are chained without a scan. Not thread-safe.
+ * A fixed-size part of an {@link EndedIdCache}: keys in the order of their addition, chained by
+ * hash. They are linked in groups, whose cache misses overlap, and a lookup scans the last
+ * incomplete group. So no call does more than one group's work. Not thread-safe.
  *
  * <p>A key is a header and then the words of its ID, which are never negative. The header holds the
  * sign bit, the firm, the instrument, the number of text words, and a link to the bucket's previous
@@ -26,9 +25,6 @@ final class EndedIdGeneration {
   private static final int FILTER_BITS = Integer.SIZE - LINK_BITS;
   private static final int WORDS_PER_BUCKET = 4;
   private static final int LINKING_GROUP_SIZE = 64;
-  private static final int SCANS_PER_LINKING = 8;
-  // With lookups this frequent, new keys would be linked anyway, so scanning them first is wasted.
-  private static final int MAX_WORDS_PER_FREQUENT_LOOKUP = 128;
 
   private final MemoryKeyHasher hasher;
   private final long[] words;
@@ -37,9 +33,7 @@ final class EndedIdGeneration {
   private final long[] group = new long[LINKING_GROUP_SIZE];
   private int wordCount;
   private int linkedWordCount;
-  // Since the last linking.
-  private long scannedWordCount;
-  private long lookupCount;
+  private int unlinkedKeyCount;
   private long startTimeUs;
 
   // Only written, so that the compiler cannot remove the loads that preload.
@@ -77,8 +71,7 @@ final class EndedIdGeneration {
     }
     wordCount = 0;
     linkedWordCount = 0;
-    scannedWordCount = 0;
-    lookupCount = 0;
+    unlinkedKeyCount = 0;
     startTimeUs = timeUs;
   }
 
@@ -98,21 +91,14 @@ final class EndedIdGeneration {
   /** Adds the key that the caller has written, which ends before {@code endOffset}. */
   void finishKey(int endOffset) {
     wordCount = endOffset;
+    if (++unlinkedKeyCount == LINKING_GROUP_SIZE || isFull()) {
+      linkGroup();
+    }
   }
 
   /** Returns whether the key at the start of {@code key}, which has {@code hash}, was added. */
   boolean containsKey(long[] key, long hash) {
-    if (wordCount > linkedWordCount && isLinkingDue()) {
-      linkNewKeys();
-    }
-    lookupCount++;
     return containsLinkedKey(key, hash) || containsUnlinkedKey(key);
-  }
-
-  private boolean isLinkingDue() {
-    int newWordCount = wordCount - linkedWordCount;
-    return scannedWordCount > (long) SCANS_PER_LINKING * newWordCount
-        || (linkedWordCount > 0 && lookupCount * MAX_WORDS_PER_FREQUENT_LOOKUP > newWordCount);
   }
 
   private boolean containsLinkedKey(long[] key, long hash) {
@@ -134,7 +120,6 @@ final class EndedIdGeneration {
     while (offset >= linkedWordCount && !(words[offset] == header && hasId(offset + 1, key))) {
       offset--;
     }
-    scannedWordCount += wordCount - 1 - offset;
     return offset >= linkedWordCount;
   }
 
@@ -143,31 +128,27 @@ final class EndedIdGeneration {
     return Arrays.equals(words, offset, offset + idWordCount, key, 1, 1 + idWordCount);
   }
 
-  private void linkNewKeys() {
-    while (linkedWordCount < wordCount) {
-      // The second loop only loads, so that its cache misses overlap.
-      int keyCount = 0;
-      int offset = linkedWordCount;
-      for (; offset < wordCount && keyCount < group.length; keyCount++) {
-        group[keyCount] = (hashKey(hasher, words, offset) << LINK_BITS) | (offset + 1);
-        offset += 1 + getIdWordCount(words[offset]);
-      }
-      int sum = 0;
-      for (int index = 0; index < keyCount; index++) {
-        sum += buckets[getBucketIndex(group[index] >>> LINK_BITS)];
-      }
-      loadSink = sum;
-      for (int index = 0; index < keyCount; index++) {
-        long hash = group[index] >>> LINK_BITS;
-        int link = (int) group[index] & LINK_MASK;
-        int bucket = buckets[getBucketIndex(hash)];
-        buckets[getBucketIndex(hash)] = (bucket & ~LINK_MASK) | getFilterBit(hash) | link;
-        words[link - 1] |= bucket & LINK_MASK;
-      }
-      linkedWordCount = offset;
+  private void linkGroup() {
+    int keyCount = unlinkedKeyCount;
+    for (int index = 0, offset = linkedWordCount; index < keyCount; index++) {
+      group[index] = (hashKey(hasher, words, offset) << LINK_BITS) | (offset + 1);
+      offset += 1 + getIdWordCount(words[offset]);
     }
-    scannedWordCount = 0;
-    lookupCount = 0;
+    // This loop only loads, so that its cache misses overlap.
+    int sum = 0;
+    for (int index = 0; index < keyCount; index++) {
+      sum += buckets[getBucketIndex(group[index] >>> LINK_BITS)];
+    }
+    loadSink = sum;
+    for (int index = 0; index < keyCount; index++) {
+      long hash = group[index] >>> LINK_BITS;
+      int link = (int) group[index] & LINK_MASK;
+      int bucket = buckets[getBucketIndex(hash)];
+      buckets[getBucketIndex(hash)] = (bucket & ~LINK_MASK) | getFilterBit(hash) | link;
+      words[link - 1] |= bucket & LINK_MASK;
+    }
+    linkedWordCount = wordCount;
+    unlinkedKeyCount = 0;
   }
 
   private int getBucketIndex(long hash) {

@@ -36,6 +36,7 @@ class EndedIdCacheTest {
           assertThat(cache.containsId(2, 2, id)).isFalse();
           assertThat(IDS.stream().filter(other -> cache.containsId(2, 3, other)))
               .containsExactly(id);
+          addIds(cache, 8);
         }
       }
     }
@@ -55,7 +56,7 @@ class EndedIdCacheTest {
 
   @Test
   void shouldAnswerLookupsThatAlternateWithAdditions() {
-    // Short intervals link new keys at once, and long ones scan them first.
+    // The lookups meet keys that are linked, and keys of an incomplete group.
     for (int lookupInterval : new int[] {1, 7, 300, 5000}) {
       EndedIdCache cache = createCache(new MemoryBudget(Long.MAX_VALUE));
       for (int count = lookupInterval; count <= 2 * IDS_PER_SECOND; count += lookupInterval) {
