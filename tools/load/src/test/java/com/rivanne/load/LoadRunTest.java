@@ -174,6 +174,31 @@ class LoadRunTest {
   }
 
   @Test
+  void shouldNotTurnCancelsIntoOrdersWhileOrdersArePostponed() {
+    burstAction =
+        () -> {
+          venue.busyShards = shard -> shard == 0;
+          simulator.schedule(Duration.ofSeconds(20), () -> venue.busyShards = _ -> false);
+        };
+    String quotingFlow =
+        """
+        rate = 10000
+        resting_orders = 500
+        flow.instrument_skew = 0
+        flow.mix = { passive = 50, cancel = 50 }
+        [[phases]]
+        name = "burst"
+        duration_s = 22
+        """;
+
+    LoadReport report = runWorkload(WorkloadLoader.parseWorkload("quoting", quotingFlow));
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.burst().requestCount()).isCloseTo(220_000, withinPercentage(2));
+    assertThat(report.restingOrders()).isLessThan(3000);
+  }
+
+  @Test
   void shouldDetectADroppedFill() {
     injectFillFault(List::clear);
 

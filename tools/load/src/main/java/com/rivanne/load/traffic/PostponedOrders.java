@@ -29,6 +29,10 @@ final class PostponedOrders {
     return orderCount;
   }
 
+  int getOrderCount(int shard) {
+    return queuesByShard[shard].size() / 2;
+  }
+
   boolean hasOrders(int shard) {
     return orderCount > 0 && !queuesByShard[shard].isEmpty();
   }

@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A shard may have as many pending requests as there is space left for all shards together. So
  * one that does not answer takes half of the space, and only its own new orders are postponed.
+ * Cancels and replaces that then find no order wait too. As new orders they would change the mix,
+ * and fill the books.
  */
 public final class RequestGenerator {
   // Bounds the memory of a run that is far too fast for the cluster. Beyond it, all requests wait.
   private static final int MAX_POSTPONED_PER_PENDING = 8;
-  // A shard that recovers must not delay the requests of the others for long.
+  // A shard that recovers must not delay the requests of the others for long. This many are resumed
+  // beyond those that the same call has postponed, so a backlog shrinks however rare the calls are.
   private static final int MAX_RESUMED_PER_CALL = 1024;
   private static final int CANCEL_ATTRIBUTES =
       new OrderRequest().setAction(Action.CANCEL).getAttributes();
@@ -40,6 +43,9 @@ public final class RequestGenerator {
   private final RetryInjector retries;
   private final PostponedOrders postponedOrders;
   private final PostponedOrders.Sender orderSender = this::sendNewOrder;
+  private final PostponedOrders.Sender targetSender = this::sendPostponedCancelOrReplace;
+  // The queue of postponedOrders, after those of the shards, whose requests wait for a target.
+  private final int targetQueue;
   private final OrderRequest message = new OrderRequest();
   private int phaseIndex;
   private int endPhaseIndex;
@@ -64,7 +70,8 @@ public final class RequestGenerator {
             .map(each -> new PhaseSampler(each, firms, random))
             .toArray(PhaseSampler[]::new);
     retries = new RetryInjector(Arrays.asList(phases), tracker, random, this::sendAttempt);
-    postponedOrders = new PostponedOrders(referenceData.getShardCount());
+    targetQueue = referenceData.getShardCount();
+    postponedOrders = new PostponedOrders(targetQueue + 1);
   }
 
   /**
@@ -92,6 +99,7 @@ public final class RequestGenerator {
    */
   public int sendDueRequests(long nowNs, int maxCount) {
     int sentCount = 0;
+    int earlierPostponedCount = postponedOrders.getOrderCount();
     int freeCount = Math.min(tracker.prepareSpace(), maxPendingCount - tracker.getPendingCount());
     int dueLimit =
         postponedOrders.getOrderCount() / MAX_POSTPONED_PER_PENDING < maxPendingCount
@@ -112,8 +120,10 @@ public final class RequestGenerator {
         enterPhase(phaseIndex + 1, arrivals.getEndNs());
       }
     }
-    int resumedLimit = Math.min(maxCount - sentCount, MAX_RESUMED_PER_CALL);
-    return sentCount + sendPostponedOrders(resumedLimit, freeCount - sentCount);
+    int postponedCount = postponedOrders.getOrderCount() - earlierPostponedCount;
+    int resumedLimit = Math.min(maxCount - sentCount, postponedCount + MAX_RESUMED_PER_CALL);
+    sentCount += sendPostponedOrders(resumedLimit, freeCount - sentCount);
+    return sentCount + sendPostponedCancels(Math.min(maxCount, freeCount) - sentCount);
   }
 
   private void enterPhase(int index, long startNs) {
@@ -144,17 +154,47 @@ public final class RequestGenerator {
     return sentCount;
   }
 
+  /** Sends the cancels and replaces that need no longer wait, and returns their number. */
+  private int sendPostponedCancels(int maxCount) {
+    int sentCount = 0;
+    while (sentCount < maxCount
+        && postponedOrders.hasOrders(targetQueue)
+        && (tracker.getRestingCount() > 0 || !hasPostponedNewOrders())) {
+      postponedOrders.sendFirstOrder(targetQueue, targetSender);
+      sentCount++;
+    }
+    return sentCount;
+  }
+
+  private boolean hasPostponedNewOrders() {
+    return postponedOrders.getOrderCount() > postponedOrders.getOrderCount(targetQueue);
+  }
+
+  private void sendPostponedCancelOrReplace(
+      int requestPhaseIndex, int template, int instrumentId, long scheduledNs) {
+    int targetSlot = tracker.drawTarget(RequestTemplate.getTarget(template), random);
+    if (targetSlot == NO_SLOT) {
+      sendNewOrder(requestPhaseIndex, template, instrumentId, scheduledNs);
+    } else {
+      sendCancelOrReplace(requestPhaseIndex, template, targetSlot, scheduledNs);
+    }
+  }
+
   /** Returns false if the request is postponed. */
   private boolean sendRequest(long scheduledNs, int freeCount) {
     PhaseSampler phase = phases[phaseIndex];
     int template = phase.drawTemplate();
     if (RequestTemplate.needsTarget(template)) {
       int targetSlot = tracker.drawTarget(RequestTemplate.getTarget(template), random);
-      // A cancel or replace without a target becomes a passive order.
       if (targetSlot != NO_SLOT) {
-        sendCancelOrReplace(template, targetSlot, scheduledNs);
+        sendCancelOrReplace(phaseIndex, template, targetSlot, scheduledNs);
         return true;
       }
+      if (tracker.getRestingCount() == 0 && hasPostponedNewOrders()) {
+        postponedOrders.addOrder(targetQueue, phaseIndex, template, phase.drawInstrument(), scheduledNs);
+        return false;
+      }
+      // Otherwise a cancel or replace without a target becomes a passive order.
     }
     int instrumentId = phase.drawInstrument();
     int shard = referenceData.getShard(instrumentId);
@@ -183,19 +223,19 @@ public final class RequestGenerator {
     sendFirstAttempt(key, scheduledNs, phase);
   }
 
-  private void sendCancelOrReplace(int template, int targetSlot, long scheduledNs) {
-    PhaseSampler phase = phases[phaseIndex];
+  private void sendCancelOrReplace(int requestPhaseIndex, int template, int targetSlot, long scheduledNs) {
+    PhaseSampler phase = phases[requestPhaseIndex];
     int instrumentId = table.getInt(targetSlot, INSTRUMENT_ID);
     int shard = table.getInt(targetSlot, SHARD);
     int firm = RequestKeys.getFirm(table.getLong(targetSlot, KEY));
     long key = tracker.issueKey(phase.getSender(firm));
     boolean isReplace = RequestTemplate.isReplace(template);
     int quantity = 0;
-    long terms = packTerms(phaseIndex, CANCEL_ATTRIBUTES, 0);
+    long terms = packTerms(requestPhaseIndex, CANCEL_ATTRIBUTES, 0);
     if (isReplace) {
       message.setAttributes(table.getInt(targetSlot, ATTRIBUTES)).setAction(Action.REPLACE);
       long priceTicks = phase.drawPriceTicks(template, message.getSideCode(), scheduledNs);
-      terms = packTerms(phaseIndex, message.getAttributes(), priceTicks);
+      terms = packTerms(requestPhaseIndex, message.getAttributes(), priceTicks);
       quantity = phase.drawQuantity(template);
     }
     int slot = tracker.addRequest(key, instrumentId, shard, quantity, terms, scheduledNs);
