@@ -48,6 +48,7 @@ class OverloadTest {
   private int sentCount;
   private int answerCredit;
   private int roundTripSteps;
+  private boolean retriesInOrder;
 
   OverloadTest() {
     fixture.simulator.getNetwork().setSocketBufferBytes(1 << 20);
@@ -111,6 +112,37 @@ class OverloadTest {
     assertThat(neighbor.getReasons()).containsOnly(Reason.NONE);
     assertThat(countResults(Reason.NONE) + neighbor.results.size())
         .isGreaterThan(8L * STEPS_PER_SECOND * CAPACITY * 95 / 100);
+  }
+
+  @Test
+  void shouldRefuseNothingThatItsSenderWouldRetryInOrder() {
+    retriesInOrder = true;
+    // The limit would be far below this round trip.
+    roundTripSteps = 30;
+
+    runSteps(3 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+    runSteps(7 * STEPS_PER_SECOND / 2, 0, CAPACITY);
+
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
+  }
+
+  @Test
+  void shouldLetOtherCredentialsPassTheRequestsThatItHolds() {
+    retriesInOrder = true;
+    TestClient neighbor = fixture.logOn("firm-2");
+    for (int number = 1; number <= 4 * STEPS_PER_SECOND; number++) {
+      neighbor.sendOrder(2, NEIGHBOR_ID, number);
+      runSteps(1, 2 * CAPACITY, CAPACITY);
+      if (number > 3 * STEPS_PER_SECOND) {
+        // The backlog leaves in whole batches. Its credential's window holds four.
+        assertThat(number - neighbor.results.size())
+            .isLessThanOrEqualTo(2 * RequestBatch.MAX_REQUEST_COUNT / CAPACITY);
+      }
+    }
+    runSteps(9 * STEPS_PER_SECOND / 2, 0, CAPACITY);
+
+    assertThat(neighbor.getReasons()).containsOnly(Reason.NONE);
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
   }
 
   @Test
@@ -233,7 +265,10 @@ class OverloadTest {
     for (int step = 0; step < stepCount; step++) {
       for (int count = 0; count < offeredPerStep; count++) {
         sentCount++;
-        clients.get(sentCount % SESSION_COUNT).sendOrder(1, 0, sentCount);
+        TestClient client = clients.get(sentCount % SESSION_COUNT);
+        int sequence = Math.ceilDiv(sentCount, SESSION_COUNT);
+        boolean requiresPredecessor = retriesInOrder && client.results.size() < sequence - 1;
+        client.sendRequest(TestClient.createOrder(1, 0, sentCount), sequence, requiresPredecessor);
       }
       answerCredit = Math.min(answerCredit, 0) + answeredPerStep;
       while (answerCredit > 0 && !leader.withheldResults.isEmpty()) {

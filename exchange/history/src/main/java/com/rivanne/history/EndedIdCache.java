@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cancel or replace of an order that is not live must find out whether its original ID was
  * ever used. This cache answers that for every order that ended in the last 10 s. It appends whole
- * keys, 16 bytes for a numeric ID, and indexes them as they are added. Beyond 96
- * MiB for an event loop, each shard keeps three generations of about a second, or of 4 MiB.
+ * keys, 16 bytes for a numeric ID, and indexes them as they are added. Beyond 96 MiB for an event
+ * loop, each shard keeps three generations of about a second, or of 4 MiB.
  */
 final class EndedIdCache {
   static final int MAX_KEY_WORD_COUNT = 1 + ClientOrderId.TEXT_WORD_COUNT;

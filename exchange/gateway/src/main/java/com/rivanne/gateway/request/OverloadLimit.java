@@ -17,11 +17,12 @@ package com.rivanne.gateway.request;
  * </ul>
  *
  * <p>The queue is then limited to what the shard answers in 20 ms, or in up to 200 ms if it
- * otherwise serves under 70% of its capacity. Beyond that, new orders and replaces get {@code busy}
- * at once, but only for instruments that are offered more than their max-min fair share of that
- * capacity. Cancels pass, and so does a credential that holds less than an equal part of the limit.
- * The limit ends after a second without a refusal, or when the leader changes. Until it has started
- * and the queue has drained, which takes about 2 s, the whole shard waits.
+ * otherwise serves under 70% of its capacity. Beyond that, new orders and replaces are refused or
+ * held (see {@link RequestQueue}), but only for instruments that are offered more than their
+ * max-min fair share of that capacity. Cancels pass, and so does a credential that holds less than
+ * an equal part of the limit. The limit ends after a second without an excess, or when the leader
+ * changes. Until it has started and the queue has drained, which takes about 2 s, the whole shard
+ * waits.
  */
 final class OverloadLimit {
   private static final int WINDOW_TICKS = 10;
@@ -59,7 +60,8 @@ final class OverloadLimit {
   private double limitTicks;
   // Answers in a tick: the mean of the best second since the limit started.
   private int capacity;
-  private int ticksSinceRefusal;
+  private int ticksSinceExcess;
+  private int ticksSinceSharing = WINDOW_TICKS;
   private boolean watchingInstruments;
 
   OverloadLimit(int minLimit) {
@@ -96,8 +98,19 @@ final class OverloadLimit {
     overflowCount++;
   }
 
-  void recordRefusal() {
-    ticksSinceRefusal = 0;
+  /** Notes that the limit has refused or held a request. */
+  void recordExcess() {
+    ticksSinceExcess = 0;
+  }
+
+  /** Notes that a request has arrived while another credential had unanswered ones. */
+  void recordSharing() {
+    ticksSinceSharing = 0;
+  }
+
+  /** Returns whether several credentials have used the queue in the last second. */
+  boolean isShared() {
+    return ticksSinceSharing < WINDOW_TICKS;
   }
 
   /** Lifts the limit, because a new leader's queue says nothing about its capacity. */
@@ -113,19 +126,20 @@ final class OverloadLimit {
     updateLimit(queueLength, mayStartLimit);
     answerCount = 0;
     overflowCount = 0;
+    ticksSinceSharing = Math.min(ticksSinceSharing + 1, WINDOW_TICKS);
     watchingInstruments =
         limit != NO_LIMIT || (mayStartLimit && queueLength > getQueueLength(WATCHED_QUEUE_TICKS));
     instruments.onTick(capacity);
   }
 
   private void updateLimit(int queueLength, boolean mayStartLimit) {
-    boolean starved = ticksSinceRefusal == 0 && answerCount < MIN_ANSWERED_SHARE * capacity;
-    ticksSinceRefusal = Math.min(ticksSinceRefusal + 1, WINDOW_TICKS + 1);
+    boolean starved = ticksSinceExcess == 0 && answerCount < MIN_ANSWERED_SHARE * capacity;
+    ticksSinceExcess = Math.min(ticksSinceExcess + 1, WINDOW_TICKS + 1);
     if (limit == NO_LIMIT && mayStartLimit && isOverloaded(queueLength)) {
-      ticksSinceRefusal = 1;
+      ticksSinceExcess = 1;
       limitTicks = MIN_LIMITED_QUEUE_TICKS;
       capacity = 0;
-    } else if (limit == NO_LIMIT || ticksSinceRefusal > WINDOW_TICKS) {
+    } else if (limit == NO_LIMIT || ticksSinceExcess > WINDOW_TICKS) {
       limit = NO_LIMIT;
       return;
     }

@@ -19,11 +19,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.DeferredTask;
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A shard serves requests in arrival order, so whatever is forwarded delays every other client.
  * A credential's requests beyond its window therefore wait here, in a backlog of their own.
+ *
+ * <p>Beyond the {@link OverloadLimit}, a request is refused, unless it requires its predecessor.
+ * Its sender would send it and all later ones again, and the shard would idle during those round
+ * trips. So such a request waits in its credential's backlog instead.
  */
 public final class RequestQueue {
   private static final int TIMEOUT_TICKS = 50;
@@ -55,8 +55,7 @@ public final class RequestQueue {
 
   private final InFlightBatches inFlight = new InFlightBatches();
   private final ArrayDeque<PendingBatch> unsentBatches = new ArrayDeque<>();
-  // Holds no empty backlog, so it is empty unless a credential has filled its window.
-  private final Map<CredentialUsage, RequestBacklog> backlogs = new LinkedHashMap<>();
+  private final RequestBacklogs backlogs;
   // The batch of the last request, and how many more it takes before any limit can be reached.
   private @Nullable PendingBatch openBatch;
   private int uncheckedCount;
@@ -78,6 +77,7 @@ public final class RequestQueue {
             reservedRequestCount,
             Math.min(limits.maxSessionRequests(), limits.maxShardRequests() / 2));
     overload = new OverloadLimit(limits.credential().requestWindow());
+    backlogs = new RequestBacklogs(shard, this::canForward);
     sendTask = new DeferredTask(context.loop(), this::sendBatches);
   }
 
@@ -91,7 +91,7 @@ public final class RequestQueue {
       if (refusal != Reason.NONE) {
         return refusal;
       }
-      selectOpenBatch(usage);
+      selectOpenBatch(usage, request);
     }
     Objects.requireNonNull(openBatch).appendRequest(session, request);
     uncheckedCount--;
@@ -105,9 +105,13 @@ public final class RequestQueue {
       return Reason.NO_LEADER;
     }
     overload.countRequest(request.getRequest().getInstrumentId());
+    if (overload.isWatchingInstruments()
+        && requestCount > session.getUsage().getRequestCount(shard)) {
+      overload.recordSharing();
+    }
     if (session.followsRefusal(shard, request)
         || !tryFreeQueueSpace(session, request.getRequest())
-        || exceedsOverloadLimit(session, request)) {
+        || isRefusedByOverload(session, request)) {
       session.recordRefusal(shard, request.getSequence());
       return Reason.GATEWAY_QUEUE_FULL;
     }
@@ -115,8 +119,9 @@ public final class RequestQueue {
     return Reason.NONE;
   }
 
-  private void selectOpenBatch(CredentialUsage usage) {
-    ArrayDeque<PendingBatch> batches = selectBatches(usage);
+  private void selectOpenBatch(CredentialUsage usage, RequestRecord request) {
+    ArrayDeque<PendingBatch> batches =
+        needsBacklog(usage, request) ? backlogs.reserveRequest(usage) : unsentBatches;
     PendingBatch batch = batches.peekLast();
     if (batch == null || !batch.canAppend(tick)) {
       batch = pool.acquireBatch(shard, tick);
@@ -185,7 +190,7 @@ public final class RequestQueue {
       }
     }
     Reason refusal = leader.getConnection() == null ? Reason.NO_LEADER : Reason.GATEWAY_QUEUE_FULL;
-    drainBacklogs(expiredTick);
+    backlogs.moveBatches(unsentBatches, expiredTick);
     // A batch from a backlog can be older than those before it.
     for (int remaining = unsentBatches.size(); remaining > 0; remaining--) {
       PendingBatch batch = unsentBatches.removeFirst();
@@ -200,24 +205,26 @@ public final class RequestQueue {
     sendBatches();
   }
 
-  /** Returns the batches to which the next request of a credential must be appended. */
-  private ArrayDeque<PendingBatch> selectBatches(CredentialUsage usage) {
-    RequestBacklog backlog = backlogs.isEmpty() ? null : backlogs.get(usage);
-    if (backlog == null) {
-      if (usage.getRequestCount(shard) < usage.getRequestWindow()) {
-        return unsentBatches;
-      }
-      backlog = new RequestBacklog(usage, shard);
-      backlogs.put(usage, backlog);
-    }
-    return backlog.reserveRequest();
+  private boolean needsBacklog(CredentialUsage usage, RequestRecord request) {
+    return backlogs.getRequestCount(usage) > 0
+        || usage.getRequestCount(shard) >= usage.getRequestWindow()
+        || (request.isPredecessorRequired()
+            && overload.isShared()
+            && exceedsOverloadLimit(usage, request));
   }
 
-  private void drainBacklogs(long expiredTick) {
-    if (!backlogs.isEmpty()) {
-      backlogs.values().forEach(backlog -> backlog.moveBatches(unsentBatches, expiredTick));
-      backlogs.values().removeIf(RequestBacklog::isEmpty);
+  /** The limit protects other credentials, so a credential that is alone fills its window. */
+  private boolean canForward(CredentialUsage usage, int forwardedCount) {
+    if (forwardedCount >= usage.getRequestWindow()) {
+      return false;
     }
+    if (!overload.isShared()
+        || requestCount - backlogs.getRequestCount() < overload.getLimit()
+        || isBelowEqualPart(forwardedCount)) {
+      return true;
+    }
+    overload.recordExcess();
+    return false;
   }
 
   /**
@@ -233,15 +240,11 @@ public final class RequestQueue {
     while (!hasQueueSpace(session, request)) {
       if (backlogs.isEmpty()
           || usage.getRequestCount(shard) >= usage.getRequestWindow()
-          || backlogs.containsKey(usage)) {
+          || backlogs.getRequestCount(usage) > 0) {
         overload.recordOverflow();
         return false;
       }
-      RequestBacklog longest =
-          Collections.max(
-              backlogs.values(), Comparator.comparingInt(RequestBacklog::getRequestCount));
-      PendingBatch batch = longest.removeLastBatch();
-      backlogs.values().removeIf(RequestBacklog::isEmpty);
+      PendingBatch batch = backlogs.removeLastOfLongest();
       batch.answerRemainingRequests(Reason.GATEWAY_QUEUE_FULL);
       releaseBatch(batch);
     }
@@ -257,32 +260,33 @@ public final class RequestQueue {
             || FairShare.canAcquire(requestCount, pool.getRequestCount(), loopCapacity));
   }
 
-  /**
-   * Cancels pass, and so do an instrument within its share and a credential that holds less than an
-   * equal part of the limit.
-   */
-  private boolean exceedsOverloadLimit(Session session, RequestRecord request) {
-    int limit = overload.getLimit();
-    if (requestCount < limit
-        || !request.getRequest().hasTerms()
-        || !overload.exceedsShare(request.getRequest().getInstrumentId())
-        || session.getUsage().getRequestCount(shard) * (long) sessions.getHolderCount(shard) < limit
-        || countRequestsAhead(session.getUsage()) < limit) {
+  /** A session that retries in order does not mark its oldest request, so that one passes too. */
+  private boolean isRefusedByOverload(Session session, RequestRecord request) {
+    if (request.isPredecessorRequired()
+        || !exceedsOverloadLimit(session.getUsage(), request)
+        || session.getRequestCount(shard) == 0) {
       return false;
     }
-    overload.recordRefusal();
+    overload.recordExcess();
     return true;
   }
 
-  /** Leaves out the backlogs of other credentials, which the next request would pass. */
-  private int countRequestsAhead(CredentialUsage usage) {
-    int count = requestCount;
-    if (!backlogs.isEmpty()) {
-      for (var backlog : backlogs.entrySet()) {
-        count -= backlog.getKey().equals(usage) ? 0 : backlog.getValue().getRequestCount();
-      }
-    }
-    return count;
+  /**
+   * Cancels pass, and so do an instrument within its share and a credential that holds less than an
+   * equal part of the limit. The backlogs of other credentials do not count, because {@code
+   * request} would pass them.
+   */
+  private boolean exceedsOverloadLimit(CredentialUsage usage, RequestRecord request) {
+    int limit = overload.getLimit();
+    return requestCount >= limit
+        && request.getRequest().hasTerms()
+        && overload.exceedsShare(request.getRequest().getInstrumentId())
+        && !isBelowEqualPart(usage.getRequestCount(shard))
+        && requestCount - backlogs.getRequestCount() + backlogs.getRequestCount(usage) >= limit;
+  }
+
+  private boolean isBelowEqualPart(int credentialRequestCount) {
+    return credentialRequestCount * (long) sessions.getHolderCount(shard) < overload.getLimit();
   }
 
   private boolean isFromLatestLeader(MatchingLink source, BatchReply reply) {
@@ -291,7 +295,7 @@ public final class RequestQueue {
 
   private void sendBatches() {
     uncheckedCount = 0;
-    drainBacklogs(NO_TICK);
+    backlogs.moveBatches(unsentBatches, NO_TICK);
     Connection connection = leader.getConnection();
     while (connection != null && !unsentBatches.isEmpty() && inFlight.hasSpace()) {
       PendingBatch batch = unsentBatches.removeFirst();

@@ -191,7 +191,8 @@ public final class RequestGenerator {
         return true;
       }
       if (tracker.getRestingCount() == 0 && hasPostponedNewOrders()) {
-        postponedOrders.addOrder(targetQueue, phaseIndex, template, phase.drawInstrument(), scheduledNs);
+        postponedOrders.addOrder(
+            targetQueue, phaseIndex, template, phase.drawInstrument(), scheduledNs);
         return false;
       }
       // Otherwise a cancel or replace without a target becomes a passive order.
@@ -223,7 +224,8 @@ public final class RequestGenerator {
     sendFirstAttempt(key, scheduledNs, phase);
   }
 
-  private void sendCancelOrReplace(int requestPhaseIndex, int template, int targetSlot, long scheduledNs) {
+  private void sendCancelOrReplace(
+      int requestPhaseIndex, int template, int targetSlot, long scheduledNs) {
     PhaseSampler phase = phases[requestPhaseIndex];
     int instrumentId = table.getInt(targetSlot, INSTRUMENT_ID);
     int shard = table.getInt(targetSlot, SHARD);
