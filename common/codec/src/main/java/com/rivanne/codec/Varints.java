@@ -10,7 +10,7 @@ import java.util.function.LongUnaryOperator;
  * Converts between a value and the little-endian word that holds its varint. Nothing here branches
  * on the length, which the CPU cannot predict for firms, quantities and IDs.
  */
-final class Varints {
+public final class Varints {
   /** The value bits in the first eight bytes of a varint. */
   static final int WORD_VALUE_BITS = 56;
 
@@ -27,13 +27,13 @@ final class Varints {
 
   private Varints() {}
 
-  static int getByteCount(long value) {
+  public static int getByteCount(long value) {
     // The multiplication and shift divide by 7, exactly for dividends up to 70.
     return ((Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8;
   }
 
   /** Returns the varint of a {@code value} whose {@code byteCount} is at most 8. */
-  static long encodeWord(long value, int byteCount) {
+  public static long encodeWord(long value, int byteCount) {
     return spreadBits(value)
         | (CONTINUATION_FLAGS >>> Byte.SIZE >>> (Long.SIZE - byteCount * Byte.SIZE));
   }

@@ -38,6 +38,11 @@ final class FillWords {
     words[WORD_COUNT * fill + 1] = (quantity << priceWidth | price) << WIDTH_BITS | priceWidth;
   }
 
+  static void copyFill(long[] source, int sourceFill, long[] target, int targetFill) {
+    target[WORD_COUNT * targetFill] = source[WORD_COUNT * sourceFill];
+    target[WORD_COUNT * targetFill + 1] = source[WORD_COUNT * sourceFill + 1];
+  }
+
   static int getInstrumentId(long[] words, int fill) {
     return (int) (words[WORD_COUNT * fill] >>> (2 * FIRM_BITS));
   }

@@ -21,13 +21,12 @@ final class GolombReader {
 
   long readCode(int order) {
     long bits = peekBits();
-    int zeroCount = Long.numberOfTrailingZeros(bits);
-    int bitCount = 2 * zeroCount + 1 + order;
+    int bitCount = countCodeBits(bits, order);
     if (bitCount > GolombWriter.MAX_CODE_BITS) {
       return readEscape();
     }
     bitOffset += bitCount;
-    return decodeValue(bits, zeroCount, order);
+    return decodeValue(bits, order);
   }
 
   /**
@@ -36,19 +35,17 @@ final class GolombReader {
    */
   long readPair(int firstOrder, int secondOrder) {
     long bits = peekBits();
-    int firstZeroCount = Long.numberOfTrailingZeros(bits);
-    int firstBitCount = 2 * firstZeroCount + 1 + firstOrder;
+    int firstBitCount = countCodeBits(bits, firstOrder);
     long secondBits = bits >>> firstBitCount;
-    int secondZeroCount = Long.numberOfTrailingZeros(secondBits);
-    int bitCount = firstBitCount + 2 * secondZeroCount + 1 + secondOrder;
+    int bitCount = firstBitCount + countCodeBits(secondBits, secondOrder);
     if (bitCount > GolombWriter.MAX_CODE_BITS) {
       long firstValue = readCode(firstOrder);
       secondValue = readCode(secondOrder);
       return firstValue;
     }
     bitOffset += bitCount;
-    secondValue = decodeValue(secondBits, secondZeroCount, secondOrder);
-    return decodeValue(bits, firstZeroCount, firstOrder);
+    secondValue = decodeValue(secondBits, secondOrder);
+    return decodeValue(bits, firstOrder);
   }
 
   long getSecondValue() {
@@ -64,7 +61,30 @@ final class GolombReader {
     return (int) value;
   }
 
-  private static long decodeValue(long bits, int zeroCount, int order) {
+  int getBitOffset() {
+    return bitOffset;
+  }
+
+  void setBitOffset(int value) {
+    bitOffset = value;
+  }
+
+  static boolean canPeekBits(byte[] bytes, int bitOffset) {
+    return bitOffset >>> 3 <= bytes.length - Long.BYTES;
+  }
+
+  /** Returns at least the 57 bits from {@code bitOffset} on. */
+  static long peekBits(byte[] bytes, int bitOffset) {
+    return LittleEndian.getLong(bytes, bitOffset >>> 3) >>> (bitOffset & (Byte.SIZE - 1));
+  }
+
+  /** Returns the length of the code that starts {@code bits}, which is too high for an escape. */
+  static int countCodeBits(long bits, int order) {
+    return 2 * Long.numberOfTrailingZeros(bits) + 1 + order;
+  }
+
+  static long decodeValue(long bits, int order) {
+    int zeroCount = Long.numberOfTrailingZeros(bits);
     long leadingBit = 1L << (zeroCount + order);
     return ((bits >>> (zeroCount + 1)) & (leadingBit - 1)) + leadingBit - (1L << order);
   }
@@ -78,13 +98,11 @@ final class GolombReader {
     return value;
   }
 
-  /** Returns at least the next 57 bits. */
   private long peekBits() {
-    int byteOffset = bitOffset >>> 3;
-    if (byteOffset > bytes.length - Long.BYTES) {
+    if (!canPeekBits(bytes, bitOffset)) {
       throw createException("more bits");
     }
-    return LittleEndian.getLong(bytes, byteOffset) >>> (bitOffset & (Byte.SIZE - 1));
+    return peekBits(bytes, bitOffset);
   }
 
   private MalformedDataException createException(String expected) {

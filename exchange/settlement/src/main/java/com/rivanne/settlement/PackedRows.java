@@ -1,11 +1,11 @@
 package com.rivanne.settlement;
 
-import com.rivanne.cluster.ledger.Int128;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.LittleEndian;
 import com.rivanne.codec.MalformedDataException;
-import org.jspecify.annotations.Nullable;
+import com.rivanne.codec.Varints;
 
 /**
  * The encoding of a chunk in the ledger's log and epoch store, which takes half the bytes of {@link
@@ -40,20 +40,23 @@ public final class PackedRows {
   private static final int MAX_SHARD_COUNT = 1 << 12;
 
   private final GolombReader codes;
-  private final int chunkBytes;
-  private final int shardCount;
-  private final int slotCount;
+  private final byte[] chunk;
+  private final long[] keyEntries;
   private final int[] cashOrders = new int[CLASS_COUNT];
   private final int[] keyOrders = new int[CLASS_COUNT];
   private final int[] changeOrders = new int[CLASS_COUNT];
-  private final ByteWriter positions = new ByteWriter();
+  private final ByteWriter rows;
+  // That of the current group's latest position.
+  private int key;
 
-  private PackedRows(byte[] chunk) {
+  private PackedRows(byte[] chunk, ByteWriter rows) {
+    this.chunk = chunk;
+    this.rows = rows;
     codes = new GolombReader(chunk);
-    chunkBytes = chunk.length;
     codes.readBits(Byte.SIZE);
-    shardCount = 1 + codes.readCodeBelow(HEADER_ORDER, MAX_SHARD_COUNT);
-    slotCount = 1 + codes.readCodeBelow(HEADER_ORDER, MAX_COUNT);
+    int shardCount = 1 + codes.readCodeBelow(HEADER_ORDER, MAX_SHARD_COUNT);
+    int slotCount = 1 + codes.readCodeBelow(HEADER_ORDER, MAX_COUNT);
+    keyEntries = InstrumentKeys.getEntries(shardCount, slotCount);
     int classCount = codes.readCodeBelow(HEADER_ORDER, CLASS_COUNT + 1);
     for (int sizeClass = 0; sizeClass < classCount; sizeClass++) {
       cashOrders[sizeClass] = readOrder();
@@ -69,13 +72,20 @@ public final class PackedRows {
 
   /** As {@link #unpackRows(byte[])}, but may omit firms outside the inclusive range. */
   static byte[] unpackRows(byte[] chunk, int firstFirm, int lastFirm) {
-    return isPacked(chunk) ? new PackedRows(chunk).unpackGroups(firstFirm, lastFirm, null) : chunk;
+    if (!isPacked(chunk)) {
+      return chunk;
+    }
+    ByteWriter rows = new ByteWriter(firstFirm == lastFirm ? 0 : 2 * chunk.length);
+    return new PackedRows(chunk, rows).unpackGroups(firstFirm, lastFirm, new RowSums());
   }
 
-  /** As {@link #unpackRows(byte[])}, and adds the rows to {@code sums}. */
-  static byte[] unpackAndSumRows(byte[] chunk, RowSums sums) {
+  /**
+   * As {@link #unpackRows(byte[])}, and adds the rows to {@code sums}. Overwrites {@code buffer}.
+   */
+  static byte[] unpackAndSumRows(byte[] chunk, RowSums sums, ByteWriter buffer) {
     if (isPacked(chunk)) {
-      return new PackedRows(chunk).unpackGroups(0, Integer.MAX_VALUE, sums);
+      buffer.clear();
+      return new PackedRows(chunk, buffer).unpackGroups(0, Integer.MAX_VALUE, sums);
     }
     sums.addRows(chunk);
     return chunk;
@@ -93,16 +103,20 @@ public final class PackedRows {
     return chunk.length > 0 && chunk[0] == MARKER;
   }
 
-  private byte[] unpackGroups(int firstFirm, int lastFirm, @Nullable RowSums sums) {
-    ByteWriter rows = new ByteWriter(firstFirm == lastFirm ? 0 : 2 * chunkBytes);
+  private byte[] unpackGroups(int firstFirm, int lastFirm, RowSums sums) {
+    sums.reserveSmallSums(keyEntries.length);
     int firmOrder = readOrder();
     int firm = 0;
     for (long remaining = codes.readCode(HEADER_ORDER); remaining > 0; remaining--) {
-      firm += 1 + codes.readCodeBelow(firmOrder, EpochStore.MAX_FIRM - firm);
+      long firmGap = codes.readPair(firmOrder, POSITION_COUNT_ORDER);
+      if (firmGap >= EpochStore.MAX_FIRM - firm || codes.getSecondValue() >= MAX_COUNT) {
+        throw new MalformedDataException("the group after firm " + firm + " exceeds a limit");
+      }
+      firm += 1 + (int) firmGap;
       if (firm > lastFirm) {
         break;
       }
-      int positionCount = codes.readCodeBelow(POSITION_COUNT_ORDER, MAX_COUNT);
+      int positionCount = (int) codes.getSecondValue();
       int sizeClass = getSizeClass(positionCount);
       long cashCode = codes.readCode(cashOrders[sizeClass]);
       if (firm < firstFirm) {
@@ -110,13 +124,11 @@ public final class PackedRows {
         continue;
       }
       long cash = Zigzag.decodeValue(cashCode >>> 1) * (1 + (cashCode & 1) * (UNITS_PER_CENT - 1));
-      if (sums != null) {
-        sums.startFirm(firm);
-        sums.addChange(NetsReader.CASH, cash);
-      }
-      unpackPositions(firm, positionCount, keyOrders[sizeClass], changeOrders[sizeClass], sums);
-      NetsWriter.writeGroupHeader(rows, firm, Int128.extendSign(cash), cash, positions.getLength());
-      rows.writeBytes(positions);
+      sums.startFirm(firm);
+      sums.addChange(NetsReader.CASH, cash);
+      int positionsOffset = NetsWriter.startGroup(rows, firm, cash);
+      unpackPositions(positionCount, keyOrders[sizeClass], changeOrders[sizeClass], sums);
+      NetsWriter.finishGroup(rows, positionsOffset);
     }
     return rows.toByteArray();
   }
@@ -127,27 +139,67 @@ public final class PackedRows {
     }
   }
 
-  /** One loop does everything, so that the rest overlaps the chain of the codes' lengths. */
-  private void unpackPositions(
-      int firm, int positionCount, int keyOrder, int changeOrder, @Nullable RowSums sums) {
-    int keyCount = shardCount * slotCount;
-    int key = -1;
-    positions.clear();
-    for (int index = 0; index < positionCount; index++) {
+  private void unpackPositions(int positionCount, int keyOrder, int changeOrder, RowSums sums) {
+    key = -1;
+    int remaining = unpackSmallPositions(positionCount, keyOrder, changeOrder, sums);
+    while (remaining > 0) {
       long keyGap = codes.readPair(keyOrder, changeOrder);
-      if (keyGap >= keyCount) {
+      if (keyGap >= keyEntries.length) {
         throw new MalformedDataException(
-            "a gap of firm " + firm + " exceeds " + keyCount + " keys");
+            "a gap of " + keyGap + " exceeds " + keyEntries.length + " keys");
       }
-      key += 1 + (int) keyGap;
-      key -= key >= keyCount ? keyCount : 0;
-      int shard = key / slotCount;
-      int instrumentId = (key - shard * slotCount) * shardCount + shard;
-      long zigzagChange = codes.getSecondValue();
-      NetsWriter.writeZigzagPosition(positions, instrumentId, zigzagChange);
-      if (sums != null) {
-        sums.addChange(instrumentId, Zigzag.decodeValue(zigzagChange));
-      }
+      key = (key + 1 + (int) keyGap) % keyEntries.length;
+      int instrumentId = InstrumentKeys.getInstrumentId(keyEntries[key]);
+      NetsWriter.writeZigzagPosition(rows, instrumentId, codes.getSecondValue());
+      sums.addChange(instrumentId, Zigzag.decodeValue(codes.getSecondValue()));
+      remaining = unpackSmallPositions(remaining - 1, keyOrder, changeOrder, sums);
     }
+  }
+
+  /**
+   * Unpacks up to {@code maxCount} positions, and returns how many remain. It stops at a long code,
+   * a large change or a key that wraps around. So the loop has no call, and keeps its state in
+   * registers, which halves its time.
+   */
+  private int unpackSmallPositions(int maxCount, int keyOrder, int changeOrder, RowSums sums) {
+    rows.ensureWritable(maxCount * Long.BYTES);
+    byte[] source = chunk;
+    byte[] target = rows.getArray();
+    long[] entries = keyEntries;
+    long[] sumWords = sums.getSmallSums();
+    long firmWeight = sums.getFirmWeight();
+    int bitOffset = codes.getBitOffset();
+    int targetOffset = rows.getLength();
+    int previousKey = key;
+    int remaining = maxCount;
+    for (; remaining > 0 && GolombReader.canPeekBits(source, bitOffset); remaining--) {
+      long keyBits = GolombReader.peekBits(source, bitOffset);
+      int keyBitCount = GolombReader.countCodeBits(keyBits, keyOrder);
+      long changeBits = keyBits >>> keyBitCount;
+      int bitCount = keyBitCount + GolombReader.countCodeBits(changeBits, changeOrder);
+      long nextKey = previousKey + 1 + GolombReader.decodeValue(keyBits, keyOrder);
+      long zigzagChange = GolombReader.decodeValue(changeBits, changeOrder);
+      if (bitCount > GolombWriter.MAX_CODE_BITS
+          || nextKey >= entries.length
+          || zigzagChange >= RowSums.SMALL_ZIGZAG_LIMIT) {
+        break;
+      }
+      bitOffset += bitCount;
+      previousKey = (int) nextKey;
+      long entry = entries[previousKey];
+      int changeBytes = Varints.getByteCount(zigzagChange);
+      long changeWord = Varints.encodeWord(zigzagChange, changeBytes);
+      LittleEndian.putLong(target, targetOffset, InstrumentKeys.prependVarint(entry, changeWord));
+      targetOffset += InstrumentKeys.getVarintBytes(entry) + changeBytes;
+      RowSums.addSmallChange(
+          sumWords,
+          InstrumentKeys.getInstrumentId(entry),
+          Zigzag.decodeValue(zigzagChange),
+          firmWeight);
+    }
+    key = previousKey;
+    codes.setBitOffset(bitOffset);
+    rows.reserveBytes(targetOffset - rows.getLength());
+    return remaining;
   }
 }

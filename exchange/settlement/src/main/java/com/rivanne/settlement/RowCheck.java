@@ -24,6 +24,7 @@ public final class RowCheck {
   private final List<byte[]> unpackedChunks = new ArrayList<>();
   private final RowSums sums = new RowSums();
   private final MessageDigest rowsHash = Sha256.createDigest();
+  private final ByteWriter buffer = new ByteWriter();
   private int hashedChunkCount;
   private @Nullable String encodingError;
 
@@ -46,7 +47,7 @@ public final class RowCheck {
   public void addChunk(byte[] chunk) {
     chunks.add(chunk);
     try {
-      byte[] rows = PackedRows.unpackAndSumRows(chunk, sums);
+      byte[] rows = PackedRows.unpackAndSumRows(chunk, sums, buffer);
       if (rows.length == 0) {
         throw new MalformedDataException("it has no rows");
       }

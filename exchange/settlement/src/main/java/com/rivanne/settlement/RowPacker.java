@@ -1,11 +1,9 @@
 package com.rivanne.settlement;
 
-import java.util.Arrays;
-
 /** Writes ranges of {@link FirmRows} as {@link PackedRows}. Not thread-safe. */
 final class RowPacker {
   // Every this many positions of a firm, one is sampled to choose the orders of the codes.
-  private static final int SAMPLE_INTERVAL = 8;
+  private static final int SAMPLE_INTERVAL = 32;
 
   private final FirmRows rows;
   private final int shardCount;
@@ -21,37 +19,43 @@ final class RowPacker {
     this.rows = rows;
     this.shardCount = shardCount;
     slotCount = maxInstrumentId / shardCount + 1;
-    keysByInstrument = new int[maxInstrumentId + 1];
-    Arrays.setAll(keysByInstrument, id -> id % shardCount * slotCount + id / shardCount);
+    keysByInstrument = new int[slotCount * shardCount];
+    for (int slot = 0; slot < slotCount; slot++) {
+      for (int shard = 0; shard < shardCount; shard++) {
+        keysByInstrument[slot * shardCount + shard] = shard * slotCount + slot;
+      }
+    }
   }
 
   /** Packs a range that has no wide cash and no split position. */
-  byte[] packRows(int startFirm, int endFirm) {
-    int firmCount = 0;
+  byte[] packRows(int startGroup, int endGroup) {
     int classCount = 0;
-    int previousFirm = startFirm - 1;
-    for (int firm = startFirm; firm < endFirm; firm = rows.findNextFirm(firm + 1)) {
-      firmOrder.addSample(0, firm - previousFirm - 1);
-      classCount = Math.max(classCount, sampleGroup(firm) + 1);
-      previousFirm = firm;
-      firmCount++;
+    int previousFirm = rows.getFirm(startGroup) - 1;
+    for (int group = startGroup; group < endGroup; group++) {
+      firmOrder.addSample(0, rows.getFirm(group) - previousFirm - 1);
+      classCount = Math.max(classCount, sampleGroup(group) + 1);
+      previousFirm = rows.getFirm(group);
     }
-    writeHeader(classCount, firmCount);
+    writeHeader(classCount, endGroup - startGroup);
     previousFirm = 0;
-    for (int firm = startFirm; firm < endFirm; firm = rows.findNextFirm(firm + 1)) {
-      codes.writeCode(firm - previousFirm - 1, firmOrder.getOrder(0));
-      writeGroup(firm);
-      previousFirm = firm;
+    for (int group = startGroup; group < endGroup; group++) {
+      codes.writePair(
+          rows.getFirm(group) - previousFirm - 1,
+          firmOrder.getOrder(0),
+          rows.getPositionCount(group),
+          PackedRows.POSITION_COUNT_ORDER);
+      writeChanges(group);
+      previousFirm = rows.getFirm(group);
     }
     return codes.drainBytes();
   }
 
   /** Returns the group's size class. */
-  private int sampleGroup(int firm) {
-    int sizeClass = PackedRows.getSizeClass(rows.getPositionCount(firm));
-    cashOrders.addSample(sizeClass, encodeCash(rows.getCash(firm)));
-    int startIndex = rows.getStartIndex(firm);
-    for (int index = rows.getStartIndex(firm + 1) - 1;
+  private int sampleGroup(int group) {
+    int sizeClass = PackedRows.getSizeClass(rows.getPositionCount(group));
+    cashOrders.addSample(sizeClass, encodeCash(rows.getCash(group)));
+    int startIndex = rows.getStartIndex(group);
+    for (int index = rows.getStartIndex(group + 1) - 1;
         index >= startIndex;
         index -= SAMPLE_INTERVAL) {
       int previousKey = index == startIndex ? -1 : getKey(index - 1);
@@ -79,15 +83,14 @@ final class RowPacker {
     codes.writeCode(value, PackedRows.HEADER_ORDER);
   }
 
-  private void writeGroup(int firm) {
-    int sizeClass = PackedRows.getSizeClass(rows.getPositionCount(firm));
-    codes.writeCode(rows.getPositionCount(firm), PackedRows.POSITION_COUNT_ORDER);
-    codes.writeCode(encodeCash(rows.getCash(firm)), cashOrders.getOrder(sizeClass));
+  private void writeChanges(int group) {
+    int sizeClass = PackedRows.getSizeClass(rows.getPositionCount(group));
+    codes.writeCode(encodeCash(rows.getCash(group)), cashOrders.getOrder(sizeClass));
     int keyOrder = keyOrders.getOrder(sizeClass);
     int changeOrder = changeOrders.getOrder(sizeClass);
     int previousKey = -1;
-    int endIndex = rows.getStartIndex(firm + 1);
-    for (int index = rows.getStartIndex(firm); index < endIndex; index++) {
+    int endIndex = rows.getStartIndex(group + 1);
+    for (int index = rows.getStartIndex(group); index < endIndex; index++) {
       int key = getKey(index);
       codes.writePair(
           computeKeyGap(previousKey, key), keyOrder, rows.getZigzagChange(index), changeOrder);

@@ -1,6 +1,7 @@
 package com.rivanne.cluster.ledger;
 
 import com.rivanne.codec.ByteWriter;
+import java.util.Arrays;
 
 /**
  * Encodes net changes by firm. Pages, rollups and the hashes of epochs use this encoding:
@@ -24,6 +25,27 @@ public final class NetsWriter {
     rows.writeVarInt(firm);
     writeAmount(rows, cashHigh, cashLow);
     rows.writeVarInt(positionBytes);
+  }
+
+  /**
+   * Starts a group whose positions are not encoded yet. The caller appends them, and then passes
+   * the result to {@link #finishGroup}.
+   */
+  public static int startGroup(ByteWriter rows, int firm, long cash) {
+    rows.writeVarLongPair(firm, (cash << 1) ^ Int128.extendSign(cash));
+    return rows.reserveBytes(1) + 1;
+  }
+
+  /** Writes the length of the positions before them, and moves them if it needs several bytes. */
+  public static void finishGroup(ByteWriter rows, int positionsOffset) {
+    int positionBytes = rows.getLength() - positionsOffset;
+    if (positionBytes <= Byte.MAX_VALUE) {
+      rows.getArray()[positionsOffset - 1] = (byte) positionBytes;
+      return;
+    }
+    byte[] positions = Arrays.copyOfRange(rows.getArray(), positionsOffset, rows.getLength());
+    rows.truncate(positionsOffset - 1);
+    rows.writeByteArray(positions);
   }
 
   public static void writePosition(

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks what a majority of each shard has sealed, fetches each delta, folds it into its epoch
+ * Tracks what a majority of each shard has sealed, fetches each delta, adds it to its epoch
  * exactly once, and closes complete epochs in order. Owned by the ledger's event loop for one term;
  * nothing here is replicated, because shards keep their deltas for the next leader.
  *
@@ -55,8 +55,7 @@ final class DeltaCollector {
     Map<Long, FillRange> rangesByEpoch = historiesByShard.get(shard).mergeReport(shard, agreed);
     pendingEpochs
         .subMap(previousEpoch, false, getSealedEpoch(shard), true)
-        .replaceAll(
-            (epoch, pending) -> pending.withoutDisputedRange(shard, rangesByEpoch.get(epoch)));
+        .forEach((epoch, pending) -> pending.removeDisputedRange(shard, rangesByEpoch.get(epoch)));
     rangesByEpoch.forEach(this::addRange);
   }
 
@@ -75,7 +74,7 @@ final class DeltaCollector {
     }
   }
 
-  /** Folds a delta, unless another replica's copy arrived first. */
+  /** Adds a delta, unless another replica's copy arrived first. */
   void addDelta(SettlementLink source, int shard, long epoch, byte[] nets) {
     PendingEpoch pending = pendingEpochs.get(epoch);
     if (pending != null) {

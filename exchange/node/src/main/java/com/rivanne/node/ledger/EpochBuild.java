@@ -43,7 +43,7 @@ final class EpochBuild {
     this.onProgress = onProgress;
   }
 
-  /** {@code partitions} runs on the netting worker, after the deltas that are queued there. */
+  /** {@code partitions} runs on the netting worker. */
   void startWorkers(Supplier<List<Partition>> partitions) {
     context.nettingWorker().execute(() -> buildPartitions(partitions.get()));
   }
