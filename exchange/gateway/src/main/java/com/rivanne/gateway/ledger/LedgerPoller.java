@@ -55,7 +55,7 @@ public final class LedgerPoller {
     this(context.loop(), context.cluster());
   }
 
-  LedgerPoller(EventLoop loop, ClusterConfig cluster) {
+  public LedgerPoller(EventLoop loop, ClusterConfig cluster) {
     this.loop = loop;
     this.cluster = cluster;
     nodeIds = cluster.getReplicaNodeIds(ClusterConfig.LEDGER_GROUP_ID);

@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks what a majority of each shard has sealed, fetches each delta, adds it to its epoch
- * exactly once, and closes complete epochs in order. Owned by the ledger's event loop for one term;
- * nothing here is replicated, because shards keep their deltas for the next leader.
+ * Tracks what a majority of each shard has sealed, fetches each delta, adds it to its epoch exactly
+ * once, and closes complete epochs in order. Owned by the ledger's event loop for one term; nothing
+ * here is replicated, because shards keep their deltas for the next leader.
  *
  * <p>The first report of a shard's next epoch already starts the fetch, so netting overlaps with
  * the wait for the majority. An epoch is closed only with the ranges that the majorities report.

@@ -1,22 +1,20 @@
 package com.rivanne.benchmarks.ledger;
 
-import com.rivanne.benchmarks.ledger.LedgerProgress.Sample;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
-import com.rivanne.cluster.ServiceId;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileResolver;
 import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.console.FatalErrors;
+import com.rivanne.server.mock.LedgerProgress;
+import com.rivanne.server.mock.LedgerProgress.Sample;
+import com.rivanne.server.mock.MockShards;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyHost;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 
 /**
  * Measures real ledger nodes against mocks of this machine's matching nodes. Takes a cluster
@@ -32,26 +30,19 @@ public final class LedgerBenchmark {
     ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
     int fillsPerEpoch = Integer.parseInt(arguments[1]) / EPOCHS_PER_SECOND;
     ClusterFileResolver resolver = new ClusterFileResolver(directory);
-    // Every machine must draw the same fills.
-    var random = new SplittableRandom(resolver.getConfig().clusterId().hashCode());
-    List<RepeatedDelta> deltas =
-        RepeatedDelta.generateDeltas(resolver.getConfig(), fillsPerEpoch, random);
-    LedgerProgress progress = new LedgerProgress();
+    LedgerProgress progress = new LedgerProgress(0);
+    var shards = new MockShards(resolver.getConfig(), fillsPerEpoch, progress);
     for (NodeConfig node : resolver.getDeployment().selectLocalNodes(List.of())) {
       if (node.role() == Role.MATCHING) {
-        startMockNode(directory, resolver, node, deltas, progress);
+        shards.startNode(createHost(directory, resolver, node), node);
       }
     }
     printProgress(progress, fillsPerEpoch, Integer.parseInt(arguments[2]));
     System.exit(0);
   }
 
-  private static void startMockNode(
-      ClusterDirectory directory,
-      ClusterFileResolver resolver,
-      NodeConfig node,
-      List<RepeatedDelta> deltas,
-      LedgerProgress progress)
+  private static NettyHost createHost(
+      ClusterDirectory directory, ClusterFileResolver resolver, NodeConfig node)
       throws IOException {
     HostSettings settings =
         new HostSettings(
@@ -61,18 +52,7 @@ public final class LedgerBenchmark {
             null,
             new CertificateFiles(directory).readCredential(node.name()),
             resolver);
-    NettyHost host = new NettyHost(settings, FatalErrors::haltProcess);
-    List<Integer> shards = resolver.getConfig().getGroupIds(node.id());
-    for (int loopIndex = 0; loopIndex < node.eventLoopCount(); loopIndex++) {
-      Map<Integer, RepeatedDelta> deltasByShard = new TreeMap<>();
-      for (int index = loopIndex; index < shards.size(); index += node.eventLoopCount()) {
-        deltasByShard.put(shards.get(index), deltas.get(shards.get(index)));
-      }
-      host.listen(
-          loopIndex,
-          ServiceId.SETTLEMENT,
-          _ -> new MockSealer(resolver.getConfig(), deltasByShard, progress));
-    }
+    return new NettyHost(settings, FatalErrors::haltProcess);
   }
 
   /** Prints each second, and then a summary without the first third, which is the warm-up. */

@@ -21,7 +21,8 @@ import org.apache.commons.io.IOUtils;
 
 /**
  * Sends every kind of traffic through a {@link PrivateCluster}, while shards move and event loops
- * stall. See journal/decisions/performance/deoptimization.md.
+ * stall. A ledger node runs {@link LedgerWarmUp} instead. See
+ * journal/decisions/performance/deoptimization.md.
  */
 public final class NodeWarmUp implements WarmUp {
   // Each round has a new cluster. The code that the second compiles has thus seen a start and a
@@ -42,6 +43,10 @@ public final class NodeWarmUp implements WarmUp {
 
   @Override
   public void runWarmUp(Role role, Path directory) throws IOException, InterruptedException {
+    if (role == Role.LEDGER) {
+      LedgerWarmUp.runRounds(directory);
+      return;
+    }
     Workload workload = repeatPhases(readWorkload());
     for (Duration duration : ROUND_DURATIONS) {
       runRound(role, Files.createTempDirectory(directory, "round-"), workload, duration);

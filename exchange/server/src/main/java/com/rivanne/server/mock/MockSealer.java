@@ -1,4 +1,4 @@
-package com.rivanne.benchmarks.ledger;
+package com.rivanne.server.mock;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.codec.ByteReader;
