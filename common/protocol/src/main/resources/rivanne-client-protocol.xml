@@ -255,4 +255,18 @@
       <data name="host" id="2" type="longText"/>
     </group>
   </sbe:message>
+
+  <sbe:message name="CreditQuery" id="25" sinceVersion="2" description="Client: asks for a firm's credit usage. CreditUsage answers, or QueryResult with the reason of a failure">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="firm" id="2" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="CreditUsage" id="26" sinceVersion="2" description="Gateway: a firm's exposures over all shards, in units of 0.0001; all 0 for a firm without a limit">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="grossExposure" id="2" type="int64" description="Bought, sold and open orders"/>
+    <field name="longExposure" id="3" type="int64" description="Bought less sold, and open buys"/>
+    <field name="shortExposure" id="4" type="int64" description="Sold less bought, and open sells"/>
+    <field name="maxGrossExposure" id="5" type="int64" description="0 for no limit"/>
+    <field name="maxNetExposure" id="6" type="int64" description="Limits both the long and the short exposure; 0 for no limit"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The retry policy, limits and timeouts of a client.
  *
  * @param retryRefusals whether the client retries non-final results itself, in send order. Off by
- *     default, because a cancel then waits behind every refused request for its shard.
+ *     default, because a cancel then waits behind every refused request for its shard. The latest
+ *     request for a shard is retried after {@code CREDIT_PENDING} in any case.
  * @param requestTimeout how long after its submission a request or a query is still sent again
  * @param lastAttemptTimeout how long after {@code requestTimeout} the client waits for an answer
  * @param maxPendingPerShard the most requests for one shard, counted from the oldest without a

@@ -390,6 +390,7 @@ public final class ClientSession {
         case PROGRESS -> subscriptions.getSubscribedStream().onProgress(decoder.readProgress());
         case EPOCH_SETTLED ->
             subscriptions.getSubscribedStream().onEpochSettled(decoder.readEpochSettled());
+        case CREDIT_USAGE -> queries.onAnswer(decoder.readCreditUsage());
         case QUERY_RESULT -> {
           QueryResult result = decoder.readQueryResult();
           result.matches().forEach(match -> logon.checkInstrument(match.instrumentId()));
@@ -411,6 +412,7 @@ public final class ClientSession {
             SUBSCRIBE_MARKET_DATA,
             SWAP_CHECKPOINT,
             UNLISTED_REQUEST,
+            CREDIT_QUERY,
             PRESENCE,
             QUERY ->
             throw new MalformedDataException("gateway sent the client message " + type);

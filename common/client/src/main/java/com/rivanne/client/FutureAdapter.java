@@ -4,6 +4,7 @@ import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.MarketEvent;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -146,6 +148,23 @@ final class FutureAdapter implements SessionListener {
             future.completeExceptionally(new ClientException(outcome.reason()));
           }
         });
+  }
+
+  void queryCreditUsage(int firm, CompletableFuture<Optional<CreditUsage>> future) {
+    getSession()
+        .submitQuery(
+            Query.forCredit(firm),
+            result -> {
+              FirmExposure exposure = result.exposure();
+              if (exposure == null) {
+                future.completeExceptionally(new ClientException(result.reason()));
+              } else {
+                future.complete(
+                    Optional.of(exposure)
+                        .filter(FirmExposure::isLimited)
+                        .map(limited -> CreditUsage.of(firm, limited)));
+              }
+            });
   }
 
   void subscribe(

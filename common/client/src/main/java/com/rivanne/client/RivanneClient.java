@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -185,6 +186,15 @@ public final class RivanneClient implements AutoCloseable {
   public CompletableFuture<OrderList> listOrders(
       int firm, @Nullable String instrument, int maxOrderCount) {
     return runOnLoop(future -> adapter.listOrders(firm, instrument, maxOrderCount, future));
+  }
+
+  /**
+   * Reads what the firm uses of its credit limits, or nothing if it has none. The result reflects
+   * every request that was acknowledged before the call. The future fails with {@link
+   * ClientException} if a shard does not answer.
+   */
+  public CompletableFuture<Optional<CreditUsage>> queryCreditUsage(int firm) {
+    return runOnLoop(future -> adapter.queryCreditUsage(firm, future));
   }
 
   /**

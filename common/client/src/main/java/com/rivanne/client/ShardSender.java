@@ -111,6 +111,10 @@ final class ShardSender {
 
   void submitRequest(PendingRequest pending) {
     window.addRequest(pending);
+    if (suspended && !options.retryRefusals()) {
+      // The request that waits for credit gets a last attempt, ahead of its successor.
+      restartSending(router.getMaxInFlightCount());
+    }
     sendWaitingRequests();
   }
 
@@ -133,7 +137,7 @@ final class ShardSender {
         resultCountWhileSuspended++;
       }
       completeRequest(sequence, reason, orderId, recordedDay);
-    } else if (isRetryable(pending, reason)) {
+    } else if (isRetryable(pending, reason) || waitsForCredit(pending, sequence, reason)) {
       suspended = true;
       if (reason != Reason.OUT_OF_ORDER && reason.getStatus() != ResultStatus.UNKNOWN) {
         blockingReason = reason;
@@ -237,6 +241,17 @@ final class ShardSender {
         && !pending.lastAttempt
         && (reason == Reason.OUT_OF_ORDER
             || router.getLoop().getTimeNs() - getDeadlineNs(pending) < 0);
+  }
+
+  /**
+   * Even without {@code retryRefusals}, the shard's latest request is repeated until the next count
+   * has reserved its credit or denied it. That delays and reorders no other request.
+   */
+  private boolean waitsForCredit(PendingRequest pending, long sequence, Reason reason) {
+    return reason == Reason.CREDIT_PENDING
+        && sequence == window.getEndSequence() - 1
+        && !pending.lastAttempt
+        && router.getLoop().getTimeNs() - pending.deadlineNs < 0;
   }
 
   private void sendWaitingRequests() {

@@ -63,6 +63,8 @@ public enum Reason {
   NOT_ALLOWED_IN_PHASE(24, ResultStatus.REJECTED),
   /** A market order in an auction cannot be valued, because there is no reference price. */
   NO_REFERENCE_PRICE(25, ResultStatus.REJECTED),
+  /** The order would take the firm's gross or net exposure over its credit limit. */
+  CREDIT_LIMIT(26, ResultStatus.REJECTED),
 
   /** Settlement trails matching by more than 100 epochs. */
   SETTLEMENT_LAG(64, ResultStatus.BUSY),
@@ -76,6 +78,8 @@ public enum Reason {
   OUT_OF_ORDER(69, ResultStatus.BUSY),
   /** The shard or the ledger lacks disk space, or a replica lacks heap for more IDs or orders. */
   DISK_FULL(70, ResultStatus.BUSY),
+  /** The order exceeds what the firm may add on the shard before the next count of its exposure. */
+  CREDIT_PENDING(71, ResultStatus.BUSY),
 
   /** The shard has no reachable leader, or has not yet opened an added firm or instrument. */
   NO_LEADER(96, ResultStatus.UNAVAILABLE),

@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.RequestIndex;
 import com.rivanne.matching.book.BookPreloader;
+import com.rivanne.matching.credit.ExposureTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ final class BatchApplier {
   private final ShardComponents shard;
   private final RequestIndex requests;
   private final BookPreloader bookPreloader;
+  private final ExposureTable exposureTable;
   private final RequestAdmission currentAdmission;
   private final LegacyRequestAdmission legacyAdmission;
   // The offset of the request at which the current entry is suspended, or NOT_SUSPENDED.
@@ -27,6 +29,7 @@ final class BatchApplier {
     this.shard = shard;
     this.bookPreloader = bookPreloader;
     requests = shard.history.getRequests();
+    exposureTable = shard.engine.getExposures().getCredit().getTable();
     currentAdmission = admission;
     legacyAdmission = new LegacyRequestAdmission(shard);
   }
@@ -123,6 +126,7 @@ final class BatchApplier {
     shard.streams.preloadStreams(window);
     requests.preloadRequests(window.getRequests(), window.getCount());
     bookPreloader.preloadRequests(window.getRequests(), window.getCount());
+    exposureTable.preloadRecords(window.getRequests(), window.getCount());
     for (int position = 0; position < window.getCount(); position++) {
       if (!admission.applyRequest(window.getRecord(position), results)) {
         return position;

@@ -11,6 +11,7 @@ import com.rivanne.cluster.control.ShardCommand.ExtendListing;
 import com.rivanne.cluster.control.ShardCommand.ImportRejections;
 import com.rivanne.cluster.control.ShardCommand.RevokeTokens;
 import com.rivanne.cluster.control.ShardCommand.SetBand;
+import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.cluster.control.ShardControls;
@@ -35,6 +36,7 @@ public final class CommandProcessor {
   private final BulkCanceller bulkCanceller;
   private final RiskChecker riskChecker;
   private final Auctions auctions;
+  private final ExposureTracker exposures;
   private final PriceBands bands;
   private final SessionTable sessions = new SessionTable();
   private final RevocationTable revocations;
@@ -58,6 +60,7 @@ public final class CommandProcessor {
     this.bulkCanceller = engine.getBulkCanceller();
     this.riskChecker = engine.getRiskChecker();
     this.auctions = engine.getAuctions();
+    this.exposures = engine.getExposures();
   }
 
   public ShardControls getControls() {
@@ -107,6 +110,7 @@ public final class CommandProcessor {
           case AuctionCommand command -> applyAuctionCommand(command);
           case SetBand command -> setBand(command);
           case SetFirmControl command -> setFirmControl(command);
+          case SetCreditLimits command -> setCreditLimits(command);
           case ExtendListing command -> extendListing(command);
           case ImportRejections command -> importRejections(command);
           case ExpireSessions command -> expireSessions(command);
@@ -144,7 +148,9 @@ public final class CommandProcessor {
         getListing(),
         controls,
         bands.listBands(),
-        auctions.describeMarkets());
+        auctions.describeMarkets(),
+        exposures.getCredit().getLimits(),
+        exposures.getCredit().getRenewalCount());
   }
 
   private void changeHalts(List<Integer> instrumentIds, boolean halted) {
@@ -201,6 +207,11 @@ public final class CommandProcessor {
     return cancelledCount;
   }
 
+  private int setCreditLimits(SetCreditLimits command) {
+    exposures.setLimits(exposures.getCredit().getLimits().withCommand(command), command.firms());
+    return 0;
+  }
+
   private int extendListing(ExtendListing command) {
     Listing listing = command.listing();
     if (listing.isExtensionOf(controls.listing())) {
@@ -208,10 +219,12 @@ public final class CommandProcessor {
     }
     if (command.open() && controls.listing().isExtensionOf(listing)) {
       int earlierCount = markets.getMarkets().size();
+      int earlierFirmCount = markets.getConfig().firmCount();
       markets.extendConfig(
           listing.firmCount(),
           listing.instruments().stream().filter(added -> added.shard() == shard).toList());
       markets.getMarkets().stream().skip(earlierCount).forEach(auctions::openMarket);
+      exposures.addFirms(earlierFirmCount);
     }
     return 0;
   }

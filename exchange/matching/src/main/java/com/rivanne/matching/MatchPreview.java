@@ -1,9 +1,11 @@
 package com.rivanne.matching;
 
+import com.rivanne.matching.book.LevelVisitor;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
@@ -33,6 +35,8 @@ final class MatchPreview {
   // Of the latest scan: the highest price of the other firms' orders, and the number of all orders.
   private long highestPrice;
   private int scanDepth;
+  private long unreachedQuantity;
+  private final LevelVisitor offerVisitor = this::reachOffers;
 
   MatchPreview(Markets markets) {
     this.markets = markets;
@@ -113,6 +117,23 @@ final class MatchPreview {
     return !isKilled && highestPrice > maxPrice;
   }
 
+  /** Returns at least the price of each fill that a sell or a market buy would get, or 0. */
+  long findHighestFillPrice(OrderRequest request, OrderBook book) {
+    if (!canTrade(request, book)) {
+      return 0;
+    }
+    if (request.getSide() == Side.SELL) {
+      return book.getBestPrice(Side.BUY);
+    }
+    if (request.getSelfTradePrevention() == SelfTradePrevention.CANCEL_RESTING) {
+      scanOrders(request, book, request.getQuantity());
+    } else {
+      unreachedQuantity = request.getQuantity();
+      book.visitLevels(Side.SELL, Prices.NONE, offerVisitor);
+    }
+    return highestPrice;
+  }
+
   /**
    * Reads the orders that {@code quantity} of {@code incoming} reaches under its self-trade
    * prevention, and returns the quantity that other firms' orders leave unfilled.
@@ -181,5 +202,14 @@ final class MatchPreview {
     long permittedQuantity = book.sumTradableQuantity(Side.BUY, maxPrice);
     return permittedQuantity < request.getQuantity()
         && permittedQuantity < book.sumTradableQuantity(Side.BUY, limitPrice);
+  }
+
+  private boolean reachOffers(long price, long quantity) {
+    if (price > limitPrice) {
+      return false;
+    }
+    highestPrice = price;
+    unreachedQuantity -= quantity;
+    return unreachedQuantity > 0;
   }
 }

@@ -38,6 +38,8 @@ final class MatchingEngine {
   private final TradeRecorder trades;
   private final OrderControls controls;
   private final Auctions auctions;
+  private final ExposureTracker exposures;
+  private final CreditChecker creditChecker;
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private boolean scanLimitEnabled;
 
@@ -45,6 +47,7 @@ final class MatchingEngine {
   private long sessionId;
   // Whether a price band applies to the current request.
   private boolean banded;
+  private boolean refused;
 
   MatchingEngine(Markets markets, ShardHistory history, ShardEpochs epochs, OrderQueries queries) {
     this.markets = markets;
@@ -55,14 +58,16 @@ final class MatchingEngine {
     this.epochs = epochs;
     this.queries = queries;
 
-    canceller = new OrderCanceller(markets, history, queries);
+    exposures = new ExposureTracker(markets);
+    canceller = new OrderCanceller(markets, history, queries, exposures);
     bulkCanceller = new BulkCanceller(markets, history, canceller);
     preview = new MatchPreview(markets);
-    trades = new TradeRecorder(orders, history, epochs);
+    trades = new TradeRecorder(orders, history, epochs, exposures);
+    creditChecker = new CreditChecker(markets, preview, exposures);
     selfTradeGuard = new SelfTradeGuard(preview, canceller);
     riskChecker = new RiskChecker(preview, markets);
     controls = new OrderControls(markets, preview, riskChecker, canceller);
-    var effects = new ShardAuctionEffects(markets, trades, canceller);
+    var effects = new ShardAuctionEffects(markets, trades, canceller, exposures);
     auctions =
         new Auctions(markets.getMarkets(), markets::findMarket, orders, history, epochs, effects);
   }
@@ -96,6 +101,15 @@ final class MatchingEngine {
     return riskChecker;
   }
 
+  ExposureTracker getExposures() {
+    return exposures;
+  }
+
+  /** Returns whether the latest request has got no final result, and so has not used its ID. */
+  boolean hasRefusedRequest() {
+    return refused;
+  }
+
   Auctions getAuctions() {
     return auctions;
   }
@@ -105,8 +119,8 @@ final class MatchingEngine {
   }
 
   /**
-   * Gives {@code request} its final result. Its firm and instrument must exist, and its client
-   * order ID must be unused.
+   * Gives {@code request} its result. Its firm and instrument must exist, and its client order ID
+   * must be unused.
    *
    * @param senderSessionId the session that will own a resting order, or {@link
    *     OrderStore#NO_SESSION}
@@ -115,6 +129,7 @@ final class MatchingEngine {
    */
   boolean decideRequest(OrderRequest request, long senderSessionId, ResultListener results) {
     sessionId = senderSessionId;
+    refused = false;
     if (request.getAction() == Action.MASS_CANCEL) {
       return cancelFirmOrders(request, results);
     }
@@ -210,6 +225,9 @@ final class MatchingEngine {
       rejectRequest(request, Reason.BOOK_FULL, results);
       return;
     }
+    if (!admitCredit(request, book, request.getQuantity(), OrderStore.NONE, results)) {
+      return;
+    }
     long orderId;
     if (request.isFillOrKill() && !preview.canFill(request, book)) {
       orderId = recorder.beginOrder(request);
@@ -259,19 +277,43 @@ final class MatchingEngine {
     }
     long orderId = orders.getOrderId(order);
     long reduction = orders.getQuantity(order) - request.getQuantity();
+    boolean keepsPriority =
+        remainingQuantity > 0 && reduction >= 0 && request.getPrice() == orders.getPrice(order);
+    if (!keepsPriority && !admitCredit(request, book, remainingQuantity, order, results)) {
+      return;
+    }
     queries.onOrderChange(orderId, request.getClientOrderId());
     long preventedQuantity = selfTradeGuard.preventSelfTrades(book, request, remainingQuantity);
     recorder.beginReplace(request, orderId, request.getSide(), filledQuantity);
-    if (remainingQuantity > 0 && reduction >= 0 && request.getPrice() == orders.getPrice(order)) {
+    if (keepsPriority) {
+      exposures.removeQuantity(order, reduction);
       book.reduceOrder(order, reduction);
       orders.setClientOrderId(order, request.getClientOrderId());
       orders.setSessionId(order, sessionId);
       recorder.finishOrder(true);
     } else {
+      exposures.removeOrder(order);
       book.cancelOrder(order);
       executeOrder(request, book, orderId, remainingQuantity, preventedQuantity);
     }
     sendResult(results, Reason.NONE, orderId);
+  }
+
+  /** Answers {@code request} and returns false, unless its firm's credit limits admit it. */
+  private boolean admitCredit(
+      OrderRequest request,
+      OrderBook book,
+      long quantity,
+      int replacedOrder,
+      ResultListener results) {
+    Reason reason = creditChecker.admitOrder(request, book, quantity, replacedOrder);
+    if (reason == Reason.CREDIT_PENDING) {
+      refused = true;
+      results.onResult(reason, OrderIds.NONE, 0);
+    } else if (reason != Reason.NONE) {
+      rejectRequest(request, reason, results);
+    }
+    return reason == Reason.NONE;
   }
 
   /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
@@ -306,6 +348,7 @@ final class MatchingEngine {
     } else {
       return false;
     }
+    exposures.addOrder(order, book);
     orders.setSessionId(order, sessionId);
     return true;
   }

@@ -12,9 +12,12 @@ final class OrderCanceller {
   private final OrderStore orders;
   private final ShardHistory history;
   private final OrderQueries queries;
+  private final ExposureTracker exposures;
   private final OrderRequest unsolicitedCancel = new OrderRequest().setAction(Action.CANCEL);
 
-  OrderCanceller(Markets markets, ShardHistory history, OrderQueries queries) {
+  OrderCanceller(
+      Markets markets, ShardHistory history, OrderQueries queries, ExposureTracker exposures) {
+    this.exposures = exposures;
     this.markets = markets;
     this.orders = markets.getOrders();
     this.history = history;
@@ -35,6 +38,7 @@ final class OrderCanceller {
             orders.getPrice(order),
             orders.getFilledQuantity(order),
             orders.getRemainingQuantity(order));
+    exposures.removeOrder(order);
     markets.getBook(cancel.getInstrumentId()).cancelOrder(order);
   }
 

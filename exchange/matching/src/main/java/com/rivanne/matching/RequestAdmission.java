@@ -117,7 +117,9 @@ final class RequestAdmission implements Admission {
     if (!engine.decideRequest(request, sessions.registerSession(record), results)) {
       return false;
     }
-    streams.advanceStream(record);
+    if (!engine.hasRefusedRequest()) {
+      streams.advanceStream(record);
+    }
     return true;
   }
 

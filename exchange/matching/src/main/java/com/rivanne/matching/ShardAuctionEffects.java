@@ -4,7 +4,8 @@ import com.rivanne.matching.auction.AuctionEffects;
 import com.rivanne.protocol.CancelCause;
 
 /** Connects a shard's auctions to its history, settlement and bands. Owned by the shard's loop. */
-record ShardAuctionEffects(Markets markets, TradeRecorder trades, OrderCanceller canceller)
+record ShardAuctionEffects(
+    Markets markets, TradeRecorder trades, OrderCanceller canceller, ExposureTracker exposures)
     implements AuctionEffects {
   @Override
   public void onAuctionFill(
@@ -27,6 +28,7 @@ record ShardAuctionEffects(Markets markets, TradeRecorder trades, OrderCanceller
 
   @Override
   public void publishState(int instrumentId) {
+    exposures.updatePhase(instrumentId);
     markets.publishState(instrumentId);
   }
 }

@@ -1,11 +1,14 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
 import com.rivanne.matching.auction.Auctions;
+import com.rivanne.matching.credit.ShardCredit;
 import com.rivanne.matching.entry.StreamAliases;
 import com.rivanne.settlement.ShardEpochs;
+import java.util.Objects;
 
 /**
  * Creates and connects the parts of a shard's replicated state, and holds the rules in force. Each
@@ -66,6 +69,10 @@ final class ShardComponents {
   void raiseVersion(int clusterVersion) {
     ShardRules previousRules = rules;
     setClusterVersion(Math.max(clusterVersion, previousRules.clusterVersion()));
+    if (previousRules.hasLegacyAdmission()) {
+      // An earlier snapshot has no traded values, so replicas would differ in what they replayed.
+      engine.getExposures().getTradedValues().clearValues();
+    }
     if (!previousRules.hasVersion2State()) {
       commands.getBands().clearLastPrices();
     }
@@ -87,9 +94,16 @@ final class ShardComponents {
         && (!rules.hasAuctions() || auctions.endDueAuctions(days.getSchedule()));
   }
 
+  void applyCreditCount(CreditCount count) {
+    ShardCredit credit = engine.getExposures().getCredit();
+    credit.applyCount(count, days.getOpenDay());
+    digest.addTotal(Objects.requireNonNull(credit.getReport()).digest());
+  }
+
   private void closeMarkets(int day) {
     if (rules.hasAuctions()) {
       auctions.closeDay(day);
     }
+    engine.getExposures().startDay();
   }
 }

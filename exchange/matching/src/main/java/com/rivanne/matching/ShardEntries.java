@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.control.BustTrade;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.cluster.shard.CheckpointRequest;
@@ -41,6 +42,7 @@ import java.util.List;
  *       | 18 referenceRejection
  *       | 19 flags:u8 fillEpoch:varint rows
  *       | 20 bustTrade bustedFill
+ *       | 21 creditCount
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -81,7 +83,8 @@ public final class ShardEntries {
     RESET_UNUSED_TIME,
     REJECTION,
     REQUEST_ROWS,
-    BUST
+    BUST,
+    CREDIT_COUNT
   }
 
   private ShardEntries() {}
@@ -244,6 +247,13 @@ public final class ShardEntries {
   public static byte[] encodeFenceCuts(long minLedgerTerm) {
     ByteWriter entry = beginEntry(Type.FENCE_CUTS, 0);
     entry.writeVarLong(minLedgerTerm);
+    return entry.toByteArray();
+  }
+
+  /** Encodes a count that has no other shard's receipt. Needs cluster version 5. */
+  public static byte[] encodeCreditCount(CreditCount count) {
+    ByteWriter entry = beginEntry(Type.CREDIT_COUNT, count.totals().length);
+    count.writeTo(entry);
     return entry.toByteArray();
   }
 

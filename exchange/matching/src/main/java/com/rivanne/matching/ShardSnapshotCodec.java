@@ -47,6 +47,9 @@ final class ShardSnapshotCodec {
     var busts = shard.history.getRecorder().getBusts();
     var premature = days.getPrematureRequests();
     var usedIds = days.getUsedIdRejections();
+    var exposures = shard.engine.getExposures();
+    var tradedValues = exposures.getTradedValues();
+    var credit = exposures.getCredit();
     return List.of(
         new Section("markets", shard.markets::captureState, shard.markets::restoreState),
         new Section("streams", shard.streams::captureState, shard.streams::restoreState),
@@ -70,6 +73,10 @@ final class ShardSnapshotCodec {
         new Section("id-reuse-days", idReuseDays::captureState, idReuseDays::restoreState),
         new Section("transact-times", transactTimes::captureState, transactTimes::restoreState),
         new Section("busts", busts::captureState, busts::restoreState),
+        new Section("traded-values", tradedValues::captureState, tradedValues::restoreState),
+        new Section("credit", credit::captureState, credit::restoreState),
+        new Section(
+            "auction-exposures", exposures::captureAuctionPrices, exposures::restoreAuctionPrices),
         new Section("clock", shard.clock::captureState, shard.clock::restoreState),
         createEagerSection("hash-key", shard.history::writeHashKey, shard.history::restoreHashKey),
         createEagerSection(

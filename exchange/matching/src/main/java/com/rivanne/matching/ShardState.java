@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.GracePeriod;
@@ -17,6 +18,7 @@ import com.rivanne.matching.auction.Market;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
+import com.rivanne.matching.credit.ShardCredit;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.replication.CapturedSnapshot;
@@ -135,6 +137,15 @@ public final class ShardState {
     return buster;
   }
 
+  /** Returns the firms' credit limits and exposures, only to read. */
+  public ShardCredit getCredit() {
+    return shard.engine.getExposures().getCredit();
+  }
+
+  public long estimateCreditBytes() {
+    return shard.engine.getExposures().estimateHeapBytes();
+  }
+
   public RevocationTable getRevocations() {
     return shard.revocations;
   }
@@ -228,6 +239,7 @@ public final class ShardState {
           return false;
         }
       }
+      case CREDIT_COUNT -> shard.applyCreditCount(CreditCount.readFrom(entry));
       case COMMAND -> {
         if (!shard.commands.applyCommand(entry)) {
           return false;

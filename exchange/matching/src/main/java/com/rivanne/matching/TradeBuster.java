@@ -95,6 +95,10 @@ public final class TradeBuster {
         fill.buyer().firm(),
         fill.price(),
         fill.quantity());
+    shard
+        .engine
+        .getExposures()
+        .reverseFill(fill.buyer().firm(), fill.seller().firm(), fill.price() * fill.quantity());
     shard.markets.getMarket(fill.instrumentId()).excludeBustedFill(fill.sequence(), busts);
   }
 

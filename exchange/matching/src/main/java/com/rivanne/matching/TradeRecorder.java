@@ -8,15 +8,21 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Trade;
 import com.rivanne.settlement.ShardEpochs;
 
-/** Passes each trade to the history and to settlement. Owned by the shard's event loop. */
+/**
+ * Passes each trade to the history, to settlement and to the firms' exposures. Owned by the shard's
+ * event loop.
+ */
 final class TradeRecorder implements FillListener {
   private final OrderStore orders;
   private final EventRecorder recorder;
   private final ShardEpochs epochs;
+  private final ExposureTracker exposures;
   private final Trade.Party passive = new Trade.Party();
   private final Trade trade = new Trade();
 
-  TradeRecorder(OrderStore orders, ShardHistory history, ShardEpochs epochs) {
+  TradeRecorder(
+      OrderStore orders, ShardHistory history, ShardEpochs epochs, ExposureTracker exposures) {
+    this.exposures = exposures;
     this.orders = orders;
     recorder = history.getRecorder();
     this.epochs = epochs;
@@ -29,12 +35,10 @@ final class TradeRecorder implements FillListener {
     recorder.appendFill(fillSequence, price, quantity, passive);
     // Swaps the firms if the incoming order sells. Sides are unpredictable, so no branch does.
     int swapBits = (incoming.getFirm() ^ passive.getFirm()) & -incoming.getSideCode();
-    epochs.addFill(
-        incoming.getInstrumentId(),
-        incoming.getFirm() ^ swapBits,
-        passive.getFirm() ^ swapBits,
-        price,
-        quantity);
+    int buyFirm = incoming.getFirm() ^ swapBits;
+    int sellFirm = passive.getFirm() ^ swapBits;
+    epochs.addFill(incoming.getInstrumentId(), buyFirm, sellFirm, price, quantity);
+    exposures.addFill(buyFirm, sellFirm, incoming.getSideCode() ^ 1, price * quantity);
   }
 
   void recordAuctionFill(
@@ -44,5 +48,6 @@ final class TradeRecorder implements FillListener {
     orders.loadParty(sellOrder, trade.getSeller());
     recorder.appendAuctionTrade(trade);
     epochs.addTrade(trade);
+    exposures.addAuctionFill(buyOrder, sellOrder, price, quantity);
   }
 }

@@ -11,6 +11,7 @@ import com.rivanne.cluster.control.AuctionCommand.SetClosed;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
 import com.rivanne.cluster.control.BustOutcome.Status;
 import com.rivanne.cluster.control.BustTrade;
+import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.history.Bust;
 import com.rivanne.cluster.history.BustedFill;
@@ -25,6 +26,8 @@ import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.ClosingPrice;
 import com.rivanne.protocol.ClosingPriceSource;
 import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmExposure;
+import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
@@ -285,6 +288,20 @@ class TradeBusterTest {
   private byte[] encodeBust(int instrumentId, long sequence) {
     return ShardEntries.encodeBust(
         createCommand(instrumentId, sequence), findFill(instrumentId, sequence));
+  }
+
+  @Test
+  void shouldTakeABustedFillOutOfBothFirmsExposures() {
+    shard.applyCommand(new SetCreditLimits(FirmSet.of(1), 1000, 0, 0, 1));
+    shard.submitRequests(List.of(createSell("s", 7, 100).setFirm(2), createBuy("b", 10, 100)));
+
+    bustFill(1);
+    shard.applyCommand(new SetCreditLimits(FirmSet.of(2), 1000, 0, 0, 1));
+
+    assertThat(shard.getState().getCredit().describeFirm(1))
+        .isEqualTo(new FirmExposure(300, 300, 0, 1000, 0));
+    assertThat(shard.getState().getCredit().describeFirm(2))
+        .isEqualTo(new FirmExposure(0, 0, 0, 1000, 0));
   }
 
   private void bustFill(long sequence) {

@@ -9,6 +9,7 @@ import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.control.AuctionOverview;
 import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
+import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.cluster.control.ShardListing;
@@ -237,7 +238,9 @@ public final class ScriptedCluster {
               new ShardListing(shard, 9, open, additions),
               ShardControls.NONE,
               List.of(),
-              AuctionOverview.EMPTY)
+              AuctionOverview.EMPTY,
+              CreditLimits.NONE,
+              0)
           .writeTo(connection.beginFrame());
       connection.endFrame();
     }

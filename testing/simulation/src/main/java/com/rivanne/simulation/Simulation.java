@@ -4,6 +4,7 @@ import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.audit.Audit;
 import com.rivanne.client.ClientOptions;
+import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.StatusCollector;
@@ -12,7 +13,9 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.simulation.check.ControlChecker;
+import com.rivanne.simulation.check.CreditChecker;
 import com.rivanne.simulation.check.HistoryChecker;
+import com.rivanne.simulation.history.CreditPeriod;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Request;
@@ -79,6 +82,8 @@ public final class Simulation {
     workload.startWithAdditionRacers();
     SimulatedOperator operator = new SimulatedOperator(run, cluster);
     operator.start();
+    CreditOperator credit = new CreditOperator(run, cluster);
+    credit.start();
     CredentialRotator credentials = new CredentialRotator(run, cluster);
     credentials.start();
     MarketReaders marketReaders = new MarketReaders(run, cluster);
@@ -95,8 +100,9 @@ public final class Simulation {
     recoverNodes(releases);
     TradingCalendar calendar = days == null ? TradingCalendar.INITIAL : days.awaitFinalCalendar();
     operator.stop();
+    credit.stop();
     credentials.stop();
-    waitUntil("every command of the operator succeeds", operator::isIdle);
+    waitUntil("every command of the operator succeeds", () -> operator.isIdle() && credit.isIdle());
     workload.stop();
     List<Trader> traders = workload.getTraders();
     waitUntil("every request is resolved", () -> traders.stream().allMatch(Trader::isIdle));
@@ -121,6 +127,13 @@ public final class Simulation {
         "every subscriber's books equal the shards'",
         () -> marketReaders.areBooksCurrent(reference.reports()));
     marketReaders.checkTrades(reference.reports());
+    checkCredit(credit, prober, reference, calendar);
+    checkStoredData(days, calendar, lastEpoch);
+    return createOutcome(reference);
+  }
+
+  private void checkStoredData(
+      @Nullable BackOfficeChecks days, TradingCalendar calendar, long lastEpoch) {
     runAudit();
     // The audit can be the first to read a flipped bit, and finish before the repair does.
     waitUntil("every repair ends", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
@@ -131,7 +144,6 @@ public final class Simulation {
         runAudit();
       }
     }
-    return createOutcome(reference);
   }
 
   private void recoverNodes(@Nullable MixedReleases releases) {
@@ -149,6 +161,22 @@ public final class Simulation {
     if (releases != null) {
       waitUntil("the next cluster version starts", releases::hasNextVersionStarted);
     }
+  }
+
+  private void checkCredit(
+      CreditOperator operator, Trader reader, Subscription reference, TradingCalendar calendar) {
+    List<Long> closeEpochs = calendar.closedDays().stream().map(ClosedDay::closeEpoch).toList();
+    List<CreditPeriod> periods = operator.listPeriods();
+    var checker = new CreditChecker(reference.reports(), closeEpochs);
+    int overshootCount = checker.checkLimits(run.history(), reference.reports(), periods);
+    run.coverage().addCount("orders over a credit limit", overshootCount);
+    var expected = checker.computeExposures(periods, cluster.getConfig().firmCount());
+    waitUntil(
+        "the shards have the exposures " + expected,
+        () -> expected.equals(operator.readFromShards(reader.getClient())));
+    waitUntil(
+        "the ledger has the exposures " + expected,
+        () -> expected.equals(operator.readFromLedger()));
   }
 
   private Outcome createOutcome(Subscription reference) {

@@ -34,6 +34,8 @@ class SimulationTest {
             "indicative prices",
             "result REJECTED FIRM_QUANTITY_LIMIT",
             "result REJECTED FIRM_VALUE_LIMIT",
+            "result REJECTED CREDIT_LIMIT",
+            "result BUSY CREDIT_PENDING",
             "result UNKNOWN TRADING_DAY_REQUIRED",
             "ID of an earlier day used again",
             "result BUSY RATE_LIMITED",

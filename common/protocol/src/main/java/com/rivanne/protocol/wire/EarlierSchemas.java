@@ -26,6 +26,8 @@ public final class EarlierSchemas {
       case MARKET_CLOSED -> Reason.INSTRUMENT_HALTED;
       case NOT_ALLOWED_IN_PHASE -> Reason.CONFLICTING_OPTIONS;
       case NO_REFERENCE_PRICE -> Reason.INVALID_PRICE;
+      case CREDIT_LIMIT -> Reason.FIRM_VALUE_LIMIT;
+      case CREDIT_PENDING -> Reason.RATE_LIMITED;
       default -> reason;
     };
   }
@@ -38,7 +40,8 @@ public final class EarlierSchemas {
             .map(match -> match.withReason(convertReason(match.reason())))
             .toList(),
         result.archivedDay(),
-        result.listPosition());
+        result.listPosition(),
+        result.exposure());
   }
 
   /**

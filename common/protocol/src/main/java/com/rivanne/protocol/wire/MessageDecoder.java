@@ -7,6 +7,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.ExtensionCodec;
+import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Instrument;
@@ -22,6 +23,8 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.CheckpointDecoder;
 import com.rivanne.protocol.sbe.ClusterIdentityDecoder;
+import com.rivanne.protocol.sbe.CreditQueryDecoder;
+import com.rivanne.protocol.sbe.CreditUsageDecoder;
 import com.rivanne.protocol.sbe.EpochSettledDecoder;
 import com.rivanne.protocol.sbe.GatewayListDecoder;
 import com.rivanne.protocol.sbe.LogonAcceptedDecoder;
@@ -290,6 +293,24 @@ public final class MessageDecoder {
 
   public QueryResult readQueryResult() {
     return readRecord(this::decodeQueryResult);
+  }
+
+  /** Returns the message as a {@link Query#forCredit}. */
+  public Query readCreditQuery() {
+    var decoder = new CreditQueryDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    return Query.forCredit(decoder.firm()).withQueryId(decoder.queryId());
+  }
+
+  public QueryResult readCreditUsage() {
+    var decoder = new CreditUsageDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
+    return QueryResult.ofExposure(
+        decoder.queryId(),
+        new FirmExposure(
+            decoder.grossExposure(),
+            decoder.longExposure(),
+            decoder.shortExposure(),
+            decoder.maxGrossExposure(),
+            decoder.maxNetExposure()));
   }
 
   /** Returns the message as a {@link Query#forRejection}. */

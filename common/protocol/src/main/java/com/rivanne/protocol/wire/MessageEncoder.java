@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.ExtensionCodec;
+import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Instrument;
@@ -14,6 +15,8 @@ import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.buffer.WireBuffer;
 import com.rivanne.protocol.sbe.CheckpointEncoder;
 import com.rivanne.protocol.sbe.ClusterIdentityEncoder;
+import com.rivanne.protocol.sbe.CreditQueryEncoder;
+import com.rivanne.protocol.sbe.CreditUsageEncoder;
 import com.rivanne.protocol.sbe.EpochSettledEncoder;
 import com.rivanne.protocol.sbe.GatewayListEncoder;
 import com.rivanne.protocol.sbe.HeartbeatEncoder;
@@ -289,6 +292,11 @@ public final class MessageEncoder {
       writeUnlistedRequest(writer, query.queryId(), query.rejection());
       return;
     }
+    if (query.asksForCredit()) {
+      var encoder = new CreditQueryEncoder().wrapAndApplyHeader(buffer, 0, header);
+      appendMessage(writer, encoder.queryId(query.queryId()).firm(query.firm()).limit());
+      return;
+    }
     ListPosition position = Objects.requireNonNullElse(query.listPosition(), NO_LISTING);
     ClientOrderId id = query.clientOrderId();
     QueryEncoder encoder =
@@ -326,7 +334,24 @@ public final class MessageEncoder {
     appendMessage(writer, encoder.limit());
   }
 
+  private void writeCreditUsage(ByteWriter writer, long queryId, FirmExposure exposure) {
+    CreditUsageEncoder encoder =
+        new CreditUsageEncoder()
+            .wrapAndApplyHeader(buffer, 0, header)
+            .queryId(queryId)
+            .grossExposure(exposure.gross())
+            .longExposure(exposure.netLong())
+            .shortExposure(exposure.netShort())
+            .maxGrossExposure(exposure.maxGross())
+            .maxNetExposure(exposure.maxNet());
+    appendMessage(writer, encoder.limit());
+  }
+
   public void writeQueryResult(ByteWriter writer, QueryResult result) {
+    if (result.exposure() != null) {
+      writeCreditUsage(writer, result.queryId(), result.exposure());
+      return;
+    }
     ensureCapacity(2 * MAX_FIXED_BYTES * result.matches().size());
     ListPosition position = Objects.requireNonNullElse(result.listPosition(), NO_LISTING);
     QueryResultEncoder encoder =

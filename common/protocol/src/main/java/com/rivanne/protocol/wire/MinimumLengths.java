@@ -2,6 +2,8 @@ package com.rivanne.protocol.wire;
 
 import com.rivanne.protocol.sbe.CheckpointDecoder;
 import com.rivanne.protocol.sbe.ClusterIdentityDecoder;
+import com.rivanne.protocol.sbe.CreditQueryDecoder;
+import com.rivanne.protocol.sbe.CreditUsageDecoder;
 import com.rivanne.protocol.sbe.EpochSettledDecoder;
 import com.rivanne.protocol.sbe.GatewayListDecoder;
 import com.rivanne.protocol.sbe.LogonAcceptedDecoder;
@@ -62,6 +64,8 @@ final class MinimumLengths {
       case UNLISTED_REQUEST -> UnlistedRequestDecoder.BLOCK_LENGTH;
       case PRESENCE -> PresenceDecoder.BLOCK_LENGTH;
       case GATEWAY_LIST -> GatewayListDecoder.BLOCK_LENGTH;
+      case CREDIT_QUERY -> CreditQueryDecoder.BLOCK_LENGTH;
+      case CREDIT_USAGE -> CreditUsageDecoder.BLOCK_LENGTH;
       case HEARTBEAT, PACKED_REPORTS, PACKED_NETS, PACKED_REQUESTS -> 0;
     };
   }

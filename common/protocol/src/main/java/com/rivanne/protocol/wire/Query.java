@@ -47,6 +47,11 @@ public record Query(
     this(queryId, firm, instrumentId, orderId, clientOrderId, detailSequence, listPosition, null);
   }
 
+  /** Returns a query of the firm's exposure on all shards. It names neither an order nor a page. */
+  public static Query forCredit(int firm) {
+    return new Query(0, firm, ANY_INSTRUMENT, OrderIds.NONE, new ClientOrderId());
+  }
+
   public static Query forList(int firm, int instrumentId, ListPosition position) {
     return new Query(
         0, firm, instrumentId, OrderIds.NONE, new ClientOrderId(), NO_DETAILS, position);
@@ -91,6 +96,11 @@ public record Query(
 
   public static Query forDetails(int firm, int instrumentId, ClientOrderId clientOrderId) {
     return new Query(0, firm, instrumentId, OrderIds.NONE, clientOrderId, LATEST, null);
+  }
+
+  /** Returns whether this is a {@link #forCredit}. */
+  public boolean asksForCredit() {
+    return orderId == OrderIds.NONE && clientOrderId.isEmpty() && listPosition == null;
   }
 
   /** Returns whether an answer with {@code reason} ends the attempts of this query. */

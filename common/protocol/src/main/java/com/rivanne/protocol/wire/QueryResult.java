@@ -1,5 +1,6 @@
 package com.rivanne.protocol.wire;
 
+import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import java.util.List;
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param reason {@link Reason#NONE} if every shard that could hold the order answered
  * @param archivedDay the days through this one were not searched; 0 if none was left out
  * @param listPosition where a listing continues; null for any other query
+ * @param exposure the answer to a {@link Query#forCredit}; null for any other query or reason
  */
 public record QueryResult(
     long queryId,
     Reason reason,
     List<Match> matches,
     int archivedDay,
-    @Nullable ListPosition listPosition) {
+    @Nullable ListPosition listPosition,
+    @Nullable FirmExposure exposure) {
   /**
    * The most that {@link #estimateMatchBytes} may be, so that the answer fits in a frame of 8 MiB.
    */
@@ -43,6 +46,19 @@ public record QueryResult(
 
   public QueryResult(long queryId, Reason reason, List<Match> matches, int archivedDay) {
     this(queryId, reason, matches, archivedDay, null);
+  }
+
+  public QueryResult(
+      long queryId,
+      Reason reason,
+      List<Match> matches,
+      int archivedDay,
+      @Nullable ListPosition listPosition) {
+    this(queryId, reason, matches, archivedDay, listPosition, null);
+  }
+
+  public static QueryResult ofExposure(long queryId, FirmExposure exposure) {
+    return new QueryResult(queryId, Reason.NONE, List.of(), 0, null, exposure);
   }
 
   /** Returns an upper bound on the encoded size of the matches. */

@@ -12,6 +12,7 @@ import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.GatewayList;
 import com.rivanne.protocol.Instrument;
@@ -47,6 +48,9 @@ class MessageCodecTest {
           3,
           List.of(
               new GatewayList.Address("[::1]", 65_535), new GatewayList.Address("a.invalid", 1)));
+  private static final Query CREDIT_QUERY = Query.forCredit(7).withQueryId(3);
+  private static final QueryResult CREDIT_USAGE =
+      QueryResult.ofExposure(3, new FirmExposure(9, -4, 6, 0, 8));
   private static final Presence PRESENCE = new Presence(Presence.State.ABSENT, 60_000);
   private static final SwapCheckpoint SWAP = new SwapCheckpoint("name", 3, new byte[] {1, 2});
   private static final Checkpoint CHECKPOINT = new Checkpoint("name", 4, true, new byte[] {1, 2});
@@ -257,8 +261,7 @@ class MessageCodecTest {
     var details =
         new OrderDetails(
             "a", "b", Side.SELL, 1, 2, 3, BigInteger.TEN.pow(22), CancelCause.DAY_CLOSED, 9);
-    var queryResult =
-        new QueryResult(1, Reason.NONE, List.of(match.withDetails(details), match), 1);
+    var matches = List.of(match.withDetails(details), match);
     OrderRequest request = createRequest();
     ExecutionReport report = createReport();
     return switch (type) {
@@ -270,6 +273,8 @@ class MessageCodecTest {
       case GATEWAY_LIST ->
           new Sample(GATEWAYS, writer -> encoder.writeGatewayList(writer, GATEWAYS));
       case PRESENCE -> new Sample(PRESENCE, writer -> encoder.writePresence(writer, PRESENCE));
+      case CREDIT_QUERY -> createSample(CREDIT_QUERY);
+      case CREDIT_USAGE -> createSample(CREDIT_USAGE);
       case HEARTBEAT -> new Sample(type, encoder::writeHeartbeat);
       case SESSION_ERROR -> new Sample(error, writer -> encoder.writeSessionError(writer, error));
       case REQUEST ->
@@ -314,8 +319,7 @@ class MessageCodecTest {
       case CHECKPOINT ->
           new Sample(CHECKPOINT, writer -> encoder.writeCheckpoint(writer, CHECKPOINT));
       case QUERY, UNLISTED_REQUEST -> createQuerySample(type);
-      case QUERY_RESULT ->
-          new Sample(queryResult, writer -> encoder.writeQueryResult(writer, queryResult));
+      case QUERY_RESULT -> createSample(new QueryResult(1, Reason.NONE, matches, 1));
     };
   }
 
@@ -328,7 +332,7 @@ class MessageCodecTest {
         type == MessageType.QUERY
             ? new Query(1, 2, Query.ANY_INSTRUMENT, 0, id)
             : Query.forRejection(rejection).withQueryId(4);
-    return new Sample(query, writer -> encoder.writeQuery(writer, query));
+    return createSample(query);
   }
 
   private static Sample createPackedSample(
@@ -362,6 +366,14 @@ class MessageCodecTest {
     assertThatThrownBy(() -> decodeFrame(frame)).hasMessage("group blockLength 0 is below 2");
   }
 
+  private Sample createSample(Query query) {
+    return new Sample(query, writer -> encoder.writeQuery(writer, query));
+  }
+
+  private Sample createSample(QueryResult result) {
+    return new Sample(result, writer -> encoder.writeQueryResult(writer, result));
+  }
+
   /** Decodes {@code frame} from within a larger array, so that a read beyond it would succeed. */
   private Object decodeFrame(byte[] frame) {
     byte[] padded = new byte[frame.length + 100];
@@ -375,6 +387,8 @@ class MessageCodecTest {
       case CLUSTER_IDENTITY -> decoder.readClusterId();
       case GATEWAY_LIST -> decoder.readGatewayList();
       case PRESENCE -> decoder.readPresence();
+      case CREDIT_QUERY -> decoder.readCreditQuery();
+      case CREDIT_USAGE -> decoder.readCreditUsage();
       case HEARTBEAT -> type;
       case SESSION_ERROR -> decoder.readSessionError();
       case REQUEST, PACKED_REQUESTS -> {

@@ -28,7 +28,9 @@ public sealed interface ControlResponse
               ShardListing.readFrom(frame),
               ShardControls.readFrom(frame),
               ListCodec.readList(frame, InstrumentBand::readFrom),
-              AuctionOverview.readFrom(frame));
+              AuctionOverview.readFrom(frame),
+              CreditLimits.readFrom(frame),
+              frame.readVarLong());
       case RejectionPage.TYPE ->
           new RejectionPage(ListCodec.readList(frame, ReferenceRejection::readFrom));
       case ClosingPrices.TYPE ->
@@ -43,6 +45,7 @@ public sealed interface ControlResponse
    * @param applied false for a read, and for a command that expected another revision
    * @param cancelledOrderCount the number of orders that the command cancelled
    * @param bands each with its current reference price
+   * @param creditCount the number of counts of the exposures that have renewed the shard's caps
    */
   record Outcome(
       boolean applied,
@@ -50,7 +53,9 @@ public sealed interface ControlResponse
       ShardListing listing,
       ShardControls controls,
       List<InstrumentBand> bands,
-      AuctionOverview auctions)
+      AuctionOverview auctions,
+      CreditLimits creditLimits,
+      long creditCount)
       implements ControlResponse {
     static final int TYPE = 1;
 
@@ -63,6 +68,8 @@ public sealed interface ControlResponse
       controls.writeTo(frame);
       ListCodec.writeList(frame, bands, InstrumentBand::writeTo);
       auctions.writeTo(frame);
+      creditLimits.writeTo(frame);
+      frame.writeVarLong(creditCount);
     }
   }
 

@@ -79,6 +79,21 @@ public final class FirmValues {
     return new FirmValues(starts.build().toArray(), values.build().toArray());
   }
 
+  /** Returns the firms whose value differs from that of the previous firm, in order. */
+  public IntStream streamRunStarts() {
+    return Arrays.stream(runStarts);
+  }
+
+  /** Returns the firms whose value is not 0. */
+  public FirmSet listFirms() {
+    // The last run has the value 0.
+    return FirmSet.ofRanges(
+        IntStream.range(0, runStarts.length)
+            .filter(index -> runValues[index] != 0)
+            .flatMap(index -> IntStream.of(runStarts[index], runStarts[index + 1] - 1))
+            .toArray());
+  }
+
   /** Returns the firms of each value other than 0, in order of their first firm. */
   public Map<Long, FirmSet> groupFirmsByValue() {
     Map<Long, IntStream.Builder> boundsByValue = new LinkedHashMap<>();

@@ -21,6 +21,7 @@ public sealed interface ShardCommand
         BustTrade,
         ShardCommand.SetHalted,
         ShardCommand.SetFirmControl,
+        ShardCommand.SetCreditLimits,
         ShardCommand.ExtendListing,
         ShardCommand.ExpireSessions,
         ShardCommand.ImportRejections,
@@ -41,6 +42,13 @@ public sealed interface ShardCommand
                 FirmSet.readFrom(reader),
                 reader.readEnum(FirmControl.values()),
                 reader.readVarLong());
+        case SetCreditLimits.TYPE ->
+            new SetCreditLimits(
+                FirmSet.readFrom(reader),
+                reader.readSignedVarLong(),
+                reader.readSignedVarLong(),
+                reader.readSignedVarLong(),
+                reader.readVarInt());
         case ExtendListing.TYPE ->
             new ExtendListing(Listing.readFrom(reader), reader.readBoolean());
         case ExpireSessions.TYPE ->
@@ -64,6 +72,13 @@ public sealed interface ShardCommand
     }
   }
 
+  private static void checkFirms(FirmSet firms) {
+    if (!ClusterConfig.ALL_FIRMS.containsAll(firms)) {
+      throw new IllegalArgumentException(
+          "firms " + firms + " are outside 1.." + ClusterConfig.MAX_FIRM_COUNT);
+    }
+  }
+
   /** Halts or resumes those of the instruments that belong to the shard. */
   record SetHalted(List<Integer> instrumentIds, boolean halted) implements ShardCommand {
     static final int TYPE = 1;
@@ -81,10 +96,7 @@ public sealed interface ShardCommand
     static final int TYPE = 2;
 
     public SetFirmControl {
-      if (!ClusterConfig.ALL_FIRMS.containsAll(firms)) {
-        throw new IllegalArgumentException(
-            "firms " + firms + " are outside 1.." + ClusterConfig.MAX_FIRM_COUNT);
-      }
+      checkFirms(firms);
     }
 
     @Override
@@ -93,6 +105,37 @@ public sealed interface ShardCommand
       firms.writeTo(writer);
       writer.writeByte(control.ordinal());
       writer.writeVarLong(value);
+    }
+  }
+
+  /** Sets those values of {@link CreditLimits} that are not {@link #UNCHANGED}. */
+  record SetCreditLimits(FirmSet firms, long maxGross, long maxNet, long shardCap, int shardCount)
+      implements ShardCommand {
+    public static final long UNCHANGED = -1;
+
+    static final int TYPE = 21;
+
+    public SetCreditLimits {
+      checkFirms(firms);
+      for (long amount : new long[] {maxGross, maxNet, shardCap}) {
+        if (amount < UNCHANGED || amount > CreditLimits.MAX_LIMIT) {
+          throw new IllegalArgumentException(
+              "amount " + amount + " is outside 0.." + CreditLimits.MAX_LIMIT);
+        }
+      }
+      if (shardCount < 1) {
+        throw new IllegalArgumentException("shardCount " + shardCount + " is not positive");
+      }
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      firms.writeTo(writer);
+      writer.writeSignedVarLong(maxGross);
+      writer.writeSignedVarLong(maxNet);
+      writer.writeSignedVarLong(shardCap);
+      writer.writeVarInt(shardCount);
     }
   }
 

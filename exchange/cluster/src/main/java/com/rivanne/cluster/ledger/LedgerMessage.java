@@ -21,6 +21,8 @@ public sealed interface LedgerMessage
         CredentialsResponse,
         ScheduleRequest,
         ScheduleResponse,
+        CreditRequest,
+        CreditResponse,
         EpochsArchived {
   int VERSION = 1;
 
@@ -53,6 +55,8 @@ public sealed interface LedgerMessage
       case CredentialsResponse.TYPE -> CredentialsResponse.readFields(frame);
       case ScheduleRequest.TYPE -> ScheduleRequest.readFields(frame);
       case ScheduleResponse.TYPE -> ScheduleResponse.readFields(frame);
+      case CreditRequest.TYPE -> CreditRequest.readFields(frame);
+      case CreditResponse.TYPE -> CreditResponse.readFields(frame);
       case EpochsArchived.TYPE -> EpochsArchived.readFields(frame);
       default -> throw new MalformedDataException("unknown ledger message type " + type);
     };

@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
@@ -33,7 +34,8 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
             Reason.fromCode(frame.readByte()),
             ListCodec.readList(frame, QueryResponse::readMatch),
             frame.readVarInt(),
-            ListPosition.readNullable(frame)));
+            ListPosition.readNullable(frame),
+            frame.readBoolean() ? FirmExposure.readFrom(frame) : null));
   }
 
   /**
@@ -65,6 +67,10 @@ public record QueryResponse(int shard, int firm, QueryResult result) {
     ListCodec.writeList(frame, result.matches(), QueryResponse::writeMatch);
     frame.writeVarInt(result.archivedDay());
     ListPosition.writeNullable(frame, result.listPosition());
+    frame.writeBoolean(result.exposure() != null);
+    if (result.exposure() != null) {
+      result.exposure().writeTo(frame);
+    }
     connection.endFrame();
   }
 

@@ -159,7 +159,12 @@ public final class Answers {
         switch (reason) {
           case UNKNOWN_INSTRUMENT -> OrdRejReason.UNKNOWN_SYMBOL;
           case INSTRUMENT_HALTED, MARKET_CLOSED -> OrdRejReason.EXCHANGE_CLOSED;
-          case NOTIONAL_TOO_LARGE, BOOK_FULL, PRICE_BAND, FIRM_QUANTITY_LIMIT, FIRM_VALUE_LIMIT ->
+          case NOTIONAL_TOO_LARGE,
+              BOOK_FULL,
+              PRICE_BAND,
+              FIRM_QUANTITY_LIMIT,
+              FIRM_VALUE_LIMIT,
+              CREDIT_LIMIT ->
               OrdRejReason.ORDER_EXCEEDS_LIMIT;
           case UNKNOWN_ORDER -> OrdRejReason.UNKNOWN_ORDER;
           case DUPLICATE_CLIENT_ORDER_ID -> OrdRejReason.DUPLICATE_ORDER;

@@ -217,6 +217,7 @@ public final class SessionProtocol {
           case SUBSCRIBE_MARKET_DATA ->
               handleSubscribeMarketData(decoder.readSubscribeMarketData());
           case QUERY -> handleQuery(decoder.readQuery());
+          case CREDIT_QUERY -> handleQuery(decoder.readCreditQuery());
           case UNLISTED_REQUEST -> handleUnlistedRequest(decoder.readUnlistedRequest());
           case SWAP_CHECKPOINT -> {
             hasReadPositions = true;

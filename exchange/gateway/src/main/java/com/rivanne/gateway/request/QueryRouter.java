@@ -9,6 +9,7 @@ import com.rivanne.gateway.limits.SharedPool;
 import com.rivanne.gateway.link.LeaderTracker;
 import com.rivanne.gateway.session.CredentialUsage;
 import com.rivanne.gateway.session.Session;
+import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceRejection;
@@ -160,6 +161,7 @@ public final class QueryRouter {
     private int matchBytes;
     private int archivedDay;
     private @Nullable ListPosition listPosition;
+    private FirmExposure exposure = FirmExposure.UNLIMITED;
     private int ageTicks;
     private boolean forwarded;
     private boolean sent;
@@ -212,6 +214,9 @@ public final class QueryRouter {
       } else if (queriedGenerations.remove(response.shard()) != null) {
         archivedDay = Math.max(archivedDay, response.result().archivedDay());
         listPosition = response.result().listPosition();
+        if (response.result().exposure() != null) {
+          exposure = exposure.addShard(response.result().exposure());
+        }
         // Another firm's order must look exactly like one that does not exist.
         if (!session.getPermittedFirms().contains(response.firm())
             || tryAddMatches(response.result())) {
@@ -261,7 +266,8 @@ public final class QueryRouter {
               reason,
               reason == Reason.NONE ? matches : List.of(),
               archivedDay,
-              listPosition));
+              listPosition,
+              reason == Reason.NONE && query.asksForCredit() ? exposure : null));
     }
 
     private void finishIfAnswered() {

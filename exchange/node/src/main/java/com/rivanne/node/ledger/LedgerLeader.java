@@ -1,5 +1,6 @@
 package com.rivanne.node.ledger;
 
+import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
@@ -32,6 +33,7 @@ final class LedgerLeader implements SettlementLink.Listener {
   private final EpochProposer proposer;
   private final DeltaCollector collector;
   private final ScheduleRunner scheduleRunner;
+  private final CreditCollector credit;
   private final DeferredTask advanceTask;
   private final Runnable resumeApply;
   private long cutEpoch;
@@ -40,7 +42,12 @@ final class LedgerLeader implements SettlementLink.Listener {
   private boolean stopped;
 
   /** Every entry of earlier terms must have been applied to {@code ledger}. */
-  LedgerLeader(LedgerContext context, Replica replica, Ledger ledger, Runnable resumeApply) {
+  LedgerLeader(
+      LedgerContext context,
+      Replica replica,
+      Ledger ledger,
+      CreditCollector credit,
+      Runnable resumeApply) {
     this.resumeApply = resumeApply;
     this.loop = context.loop();
     this.links = context.links();
@@ -50,6 +57,7 @@ final class LedgerLeader implements SettlementLink.Listener {
     proposer = new EpochProposer(replica, ledger.getSettledEpoch());
     collector = new DeltaCollector(context, ledger, proposer, this::onBuildProgress);
     scheduleRunner = new ScheduleRunner(context, replica, ledger);
+    this.credit = credit;
     advanceTask = new DeferredTask(loop, this::advanceSettlement);
     cutEpoch = ledger.getSettledEpoch();
   }
@@ -64,6 +72,7 @@ final class LedgerLeader implements SettlementLink.Listener {
 
   void startLeading() {
     LOGGER.info("Leading the ledger in term {} after epoch {}", term, ledger.getSettledEpoch());
+    credit.startCounting(term);
     links.attachListener(this);
     nextCutAtNs = loop.getTimeNs();
     announceCut();
@@ -72,6 +81,7 @@ final class LedgerLeader implements SettlementLink.Listener {
   void stopLeading() {
     stopped = true;
     proposer.stopProposing();
+    credit.stopCounting();
     links.detachListener();
   }
 
@@ -137,6 +147,11 @@ final class LedgerLeader implements SettlementLink.Listener {
     advanceTask.requestRun();
   }
 
+  @Override
+  public void onExposureReport(int shard, ExposureReport report) {
+    credit.addReport(shard, report);
+  }
+
   private void announceCut() {
     if (stopped) {
       return;
@@ -144,6 +159,7 @@ final class LedgerLeader implements SettlementLink.Listener {
     // The cut stays within the shards' window. If it kept rising during an outage, the shards would
     // afterwards seal empty epochs as fast as the ledger settles, and would go on refusing orders.
     cutEpoch = Math.min(getNextCutEpoch(), ledger.getSettledEpoch() + ShardEpochs.MAX_LAG_EPOCHS);
+    credit.advanceCount();
     for (SettlementLink link : links.getAllLinks()) {
       sendCut(link);
     }
@@ -165,7 +181,8 @@ final class LedgerLeader implements SettlementLink.Listener {
             replica.isDiskSpaceLow(),
             ledger.getCalendar().schedule(),
             term,
-            progress == null ? null : progress.step()));
+            progress == null ? null : progress.step(),
+            credit.getCount()));
   }
 
   /**

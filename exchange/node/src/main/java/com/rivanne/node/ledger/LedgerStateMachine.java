@@ -3,6 +3,8 @@ package com.rivanne.node.ledger;
 import com.rivanne.cluster.ledger.BalancesRequest;
 import com.rivanne.cluster.ledger.CalendarRequest;
 import com.rivanne.cluster.ledger.CalendarResponse;
+import com.rivanne.cluster.ledger.CreditRequest;
+import com.rivanne.cluster.ledger.CreditResponse;
 import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.ScheduleRequest;
@@ -43,6 +45,7 @@ final class LedgerStateMachine implements StateMachine {
   private final LedgerStore store;
   private final Ledger ledger;
   private final CredentialService credentials;
+  private final CreditCollector credit;
   private @Nullable LedgerLeader leader;
   private boolean suspended;
 
@@ -58,6 +61,7 @@ final class LedgerStateMachine implements StateMachine {
     this.replica = replica;
     workers = new LedgerWorkers(context.loop(), replica, this::resumeApply);
     applyDelay = new ApplyDelay(context.loop(), context.config(), this::resumeApply);
+    credit = new CreditCollector(context.loop(), context.links());
     store = new LedgerStore(retainedFiles, context.config(), workers);
     if (state == null) {
       ledger = new Ledger(this::storeEpoch);
@@ -140,6 +144,15 @@ final class LedgerStateMachine implements StateMachine {
                     leader != null && leader.isScheduleInEffect())));
   }
 
+  /** Answers with the firms' exposures, which only the leader has. */
+  void readCredit(CreditRequest request, Consumer<LedgerMessage> callback) {
+    if (leader == null) {
+      callback.accept(CreditResponse.createRefusal(request, "not the leader"));
+    } else {
+      credit.readExposures(request, callback);
+    }
+  }
+
   @Override
   public void onStart() {
     store.start();
@@ -197,7 +210,7 @@ final class LedgerStateMachine implements StateMachine {
       resumeApply();
     }
     if (leader == null && canSettle) {
-      leader = new LedgerLeader(context, replica, ledger, this::resumeApply);
+      leader = new LedgerLeader(context, replica, ledger, credit, this::resumeApply);
       leader.startLeading();
     }
   }

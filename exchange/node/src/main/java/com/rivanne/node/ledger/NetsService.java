@@ -5,6 +5,7 @@ import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.ledger.BalancesRequest;
 import com.rivanne.cluster.ledger.CalendarRequest;
 import com.rivanne.cluster.ledger.CredentialsRequest;
+import com.rivanne.cluster.ledger.CreditRequest;
 import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.ScheduleRequest;
@@ -128,6 +129,10 @@ final class NetsService implements Acceptor {
           }
           pendingConfirmationCount++;
           stateMachine.getCredentials().handleRequest(request, this::onReadConfirmed);
+        }
+        case CreditRequest request -> {
+          pendingConfirmationCount++;
+          stateMachine.readCredit(request, this::onReadConfirmed);
         }
         case BalancesRequest request -> {
           if (readingBalances) {

@@ -1,11 +1,13 @@
 package com.rivanne.node.ledger;
 
+import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.node.sealing.SettlementMessage;
 import com.rivanne.node.sealing.SettlementMessage.CutRefusal;
 import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
+import com.rivanne.node.sealing.SettlementMessage.ExposurePart;
 import com.rivanne.node.sealing.SettlementMessage.LoopStatus;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
@@ -34,10 +36,11 @@ final class SettlementLink implements ConnectionHandler {
   private final int nodeId;
   private final EventLoop loop;
   private final ReconnectingLink link;
-  // These three describe the current connection only.
+  // These four describe the current connection only.
   private final Map<Integer, ShardStatus> statusesByShard = new HashMap<>();
   private final Map<Integer, SealHistory> historiesByShard = new HashMap<>();
   private final ByteWriter partialRows = new ByteWriter();
+  private final ByteWriter partialReport = new ByteWriter();
   private @Nullable Connection connection;
   private @Nullable Listener listener;
   private long connectionNumber;
@@ -55,6 +58,8 @@ final class SettlementLink implements ConnectionHandler {
     void onCutRefusal(long minLedgerTerm);
 
     void onDeltaRows(SettlementLink link, int shard, long epoch, byte[] rows);
+
+    void onExposureReport(int shard, ExposureReport report);
   }
 
   SettlementLink(EventLoop loop, Endpoint.Service endpoint) {
@@ -106,6 +111,10 @@ final class SettlementLink implements ConnectionHandler {
   /** Returns the last status of the loop's replica of {@code shard}, also on a follower. */
   @Nullable ShardStatus findStatus(int shard) {
     return statusesByShard.get(shard);
+  }
+
+  boolean hasCreditLimits() {
+    return statusesByShard.values().stream().anyMatch(ShardStatus::hasCreditLimits);
   }
 
   /** Returns whether the loop's replica has reported exactly {@code range} for {@code epoch}. */
@@ -177,6 +186,14 @@ final class SettlementLink implements ConnectionHandler {
           partialRows.clear();
         }
       }
+      case ExposurePart part -> {
+        partialReport.writeBytes(part.bytes());
+        if (part.last()) {
+          var encoded = new ByteReader(partialReport.getArray(), 0, partialReport.getLength());
+          listener.onExposureReport(part.shard(), ExposureReport.readFrom(encoded));
+          partialReport.clear();
+        }
+      }
       default -> throw message.createUnexpectedException();
     }
   }
@@ -226,5 +243,6 @@ final class SettlementLink implements ConnectionHandler {
     statusesByShard.clear();
     historiesByShard.clear();
     partialRows.clear();
+    partialReport.clear();
   }
 }

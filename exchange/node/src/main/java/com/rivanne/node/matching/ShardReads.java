@@ -6,6 +6,7 @@ import com.rivanne.matching.ShardState;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceRejection;
+import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
@@ -95,6 +96,10 @@ final class ShardReads {
       }
       return;
     }
+    if (request.query().asksForCredit()) {
+      answerCreditQuery(connection, request);
+      return;
+    }
     if (request.query().listPosition() != null) {
       state
           .getQueries()
@@ -130,5 +135,13 @@ final class ShardReads {
               QueryResponse response = new QueryResponse(request.shard(), firm, result);
               sendAnswer(() -> response.send(connection));
             });
+  }
+
+  private void answerCreditQuery(Connection connection, QueryRequest request) {
+    Query query = request.query();
+    QueryResult result =
+        QueryResult.ofExposure(query.queryId(), state.getCredit().describeFirm(query.firm()));
+    pendingQueryCount--;
+    sendAnswer(() -> new QueryResponse(request.shard(), query.firm(), result).send(connection));
   }
 }

@@ -1,6 +1,8 @@
 package com.rivanne.node.matching;
 
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
+import com.rivanne.cluster.credit.CreditCount;
+import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.recovery.RecoveryTarget;
@@ -73,9 +75,11 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public boolean applyEntry(long index, long term, ByteReader payload) {
     long openEpoch = getEpochs().getOpenEpoch();
     long settledEpoch = getEpochs().getSettledEpoch();
+    ExposureReport exposureReport = getExposureReport();
     getEpochs().setEntryTerm(term);
     boolean applied =
         leader == null
@@ -83,6 +87,9 @@ final class ShardStateMachine implements StateMachine, SealableShard {
             : leader.applyEntry(index, term, payload);
     if (getEpochs().getOpenEpoch() != openEpoch || getEpochs().getSettledEpoch() != settledEpoch) {
       context.sealer().onShardChange(this);
+    }
+    if (getExposureReport() != exposureReport) {
+      context.sealer().onCreditCount(this);
     }
     return applied;
   }
@@ -141,13 +148,14 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   @Override
   public HeapUsage estimateHeapUsage() {
-    long checkpointBytes = state.getCheckpoints().estimateHeapBytes();
+    // A snapshot copies these parts whole.
+    long copiedBytes = state.getCheckpoints().estimateHeapBytes() + state.estimateCreditBytes();
     return new HeapUsage(
         context.config().history().estimateCacheBytes(),
         state.getHistory().getRequests().estimateFilterBytes(),
-        state.getOrders().estimateHeapBytes() + checkpointBytes,
-        state.getOrders().estimateSnapshotBytes() + OrderStore.ENCODED_COPY_COUNT * checkpointBytes,
-        state.getOrders().estimateCopyBytes() + checkpointBytes);
+        state.getOrders().estimateHeapBytes() + copiedBytes,
+        state.getOrders().estimateSnapshotBytes() + OrderStore.ENCODED_COPY_COUNT * copiedBytes,
+        state.getOrders().estimateCopyBytes() + copiedBytes);
   }
 
   @Override
@@ -262,6 +270,24 @@ final class ShardStateMachine implements StateMachine, SealableShard {
         && state.getClusterVersion() >= ClusterVersions.V5
         && replica.proposeEntry(
                 addTime(ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, step)))
+            != Replica.NOT_PROPOSED;
+  }
+
+  @Override
+  public boolean hasCreditLimits() {
+    return !state.getCredit().getLimits().isEmpty();
+  }
+
+  @Override
+  public @Nullable ExposureReport getExposureReport() {
+    return state.getCredit().getReport();
+  }
+
+  @Override
+  public boolean proposeCreditCount(CreditCount count) {
+    return state.getClusterVersion() >= ClusterVersions.V5
+        && replica.proposeEntry(
+                ShardEntries.encodeCreditCount(count.selectShard(replica.getGroupId())))
             != Replica.NOT_PROPOSED;
   }
 

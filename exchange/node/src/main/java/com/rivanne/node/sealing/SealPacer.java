@@ -1,6 +1,7 @@
 package com.rivanne.node.sealing;
 
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
+import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.replication.Replica;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one shard's leader proposes a seal, and through which epoch, and passes on the steps
- * of the trading schedule. Owned by the shard's event loop.
+ * of the trading schedule and the counts of credit. Owned by the shard's event loop.
  *
  * <p>While cuts arrive, the target is the last cut. After a grace period without one, it is the
  * last cut plus the epoch durations since. Counting from the shard's own seals instead would let
@@ -35,6 +36,8 @@ final class SealPacer {
   private long proposedSettledEpoch;
   private long proposedStepTerm;
   private long proposedStepNumber;
+  private long proposedCountTerm;
+  private long proposedCountId;
   private boolean checkingRollback;
 
   SealPacer(SealableShard shard, EventLoop loop) {
@@ -50,6 +53,7 @@ final class SealPacer {
     recordCut(cut, loop.getTimeNs());
     proposeSealIfDue(cut.settledEpoch(), cut.schedule());
     proposeStepIfDue(cut.step());
+    proposeCountIfDue(cut.creditCount());
   }
 
   /** Takes the pace from a cut that arrived at {@code receiptTimeNs}. */
@@ -103,6 +107,19 @@ final class SealPacer {
         && shard.proposeScheduleStep(step)) {
       proposedStepTerm = replica.getTerm();
       proposedStepNumber = step.step();
+    }
+  }
+
+  /** Every cut repeats the count until the ledger has all reports. An earlier one is stale. */
+  private void proposeCountIfDue(@Nullable CreditCount count) {
+    Replica replica = shard.getReplica();
+    if (count != null
+        && replica.isLeader()
+        && (count.id() > proposedCountId
+            || (count.id() == proposedCountId && proposedCountTerm != replica.getTerm()))
+        && shard.proposeCreditCount(count)) {
+      proposedCountTerm = replica.getTerm();
+      proposedCountId = count.id();
     }
   }
 

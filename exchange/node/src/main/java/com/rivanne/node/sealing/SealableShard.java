@@ -1,9 +1,12 @@
 package com.rivanne.node.sealing;
 
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
+import com.rivanne.cluster.credit.CreditCount;
+import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.ShardEpochs;
+import org.jspecify.annotations.Nullable;
 
 /** What {@link Sealer} needs from a shard replica. Called on the shard's event loop. */
 public interface SealableShard {
@@ -36,6 +39,20 @@ public interface SealableShard {
 
   /** Returns false if the replica refused the proposal, or cannot apply it yet. */
   default boolean proposeScheduleStep(RunScheduleStep step) {
+    return false;
+  }
+
+  default boolean hasCreditLimits() {
+    return false;
+  }
+
+  /** Returns the answer to the latest count that the replica has applied, or null. */
+  default @Nullable ExposureReport getExposureReport() {
+    return null;
+  }
+
+  /** Returns false if the replica refused the proposal, or cannot apply it yet. */
+  default boolean proposeCreditCount(CreditCount count) {
     return false;
   }
 }

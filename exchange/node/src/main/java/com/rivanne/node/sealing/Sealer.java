@@ -4,10 +4,13 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.node.sealing.SettlementMessage.CutRefusal;
 import com.rivanne.node.sealing.SettlementMessage.DeltaRequest;
+import com.rivanne.node.sealing.SettlementMessage.ExposurePart;
+import com.rivanne.node.sealing.SettlementMessage.ExposureRequest;
 import com.rivanne.node.sealing.SettlementMessage.LoopStatus;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
@@ -95,6 +98,16 @@ public final class Sealer {
     subscribers.forEach(subscriber -> subscriber.reportDeparture(shardNumber));
   }
 
+  /** Reports that {@code shard} has applied a credit count. Its leader sends the answer unasked. */
+  public void onCreditCount(SealableShard shard) {
+    ExposureReport report = shard.getExposureReport();
+    if (report != null && shard.getReplica().isLeader()) {
+      int shardNumber = shard.getReplica().getGroupId();
+      subscribers.forEach(
+          subscriber -> ExposurePart.sendReport(shardNumber, report, subscriber.connection));
+    }
+  }
+
   /** Reports that {@code shard} has applied a seal or that its leadership has changed. */
   public void onShardChange(SealableShard shard) {
     HostedShard hosted = shards.get(shard.getReplica().getGroupId());
@@ -139,7 +152,8 @@ public final class Sealer {
           shard.getEpochs().getSealedEpoch(),
           replica.getVoterIds(),
           shard.getScheduleStep(),
-          shard.hasEndingAuctions());
+          shard.hasEndingAuctions(),
+          shard.hasCreditLimits());
     }
   }
 
@@ -159,6 +173,7 @@ public final class Sealer {
         case Cut cut -> handleCut(cut);
         case Probe _ -> sendStatus();
         case DeltaRequest request -> handleDeltaRequest(request);
+        case ExposureRequest request -> handleExposureRequest(request);
         default -> throw message.createUnexpectedException();
       }
     }
@@ -197,6 +212,14 @@ public final class Sealer {
           hosted == null ? null : hosted.shard().getEpochs().leaseDelta(request.epoch());
       if (lease != null) {
         exporter.exportDelta(request.shard(), lease, connection);
+      }
+    }
+
+    private void handleExposureRequest(ExposureRequest request) {
+      HostedShard hosted = shards.get(request.shard());
+      ExposureReport report = hosted == null ? null : hosted.shard().getExposureReport();
+      if (report != null && report.countId() == request.countId()) {
+        ExposurePart.sendReport(request.shard(), report, connection);
       }
     }
 

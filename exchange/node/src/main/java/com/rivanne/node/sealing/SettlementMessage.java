@@ -2,6 +2,8 @@ package com.rivanne.node.sealing;
 
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
+import com.rivanne.cluster.credit.CreditCount;
+import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.codec.ByteReader;
@@ -11,6 +13,7 @@ import com.rivanne.codec.ListCodec;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.settlement.SealHistory;
 import com.rivanne.transport.Connection;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +49,8 @@ public sealed interface SettlementMessage {
               frame.readBoolean(),
               DaySchedule.readFrom(frame),
               frame.readVarLong(),
-              ScheduleProgress.readNullableStep(frame));
+              ScheduleProgress.readNullableStep(frame),
+              CreditCount.readNullable(frame));
       case LoopStatus.TYPE -> new LoopStatus(ListCodec.readList(frame, ShardStatus::readFrom));
       case CutRefusal.TYPE -> new CutRefusal(frame.readVarLong());
       case Probe.TYPE -> new Probe();
@@ -58,6 +62,9 @@ public sealed interface SettlementMessage {
       case DeltaPart.TYPE ->
           new DeltaPart(
               frame.readVarInt(), frame.readVarLong(), frame.readBoolean(), frame.readByteArray());
+      case ExposureRequest.TYPE -> new ExposureRequest(frame.readVarInt(), frame.readVarLong());
+      case ExposurePart.TYPE ->
+          new ExposurePart(frame.readVarInt(), frame.readBoolean(), frame.readByteArray());
       default -> throw new MalformedDataException("unknown settlement message type " + type);
     };
   }
@@ -76,6 +83,7 @@ public sealed interface SettlementMessage {
    * @param schedule the ledger's as of {@code settledEpoch}; the two always travel together
    * @param ledgerTerm the sender's Raft term
    * @param step the trading schedule's latest committed step, or null
+   * @param creditCount the count whose reports the sender collects, or null
    */
   record Cut(
       long throughEpoch,
@@ -83,7 +91,8 @@ public sealed interface SettlementMessage {
       boolean ledgerSpaceLow,
       DaySchedule schedule,
       long ledgerTerm,
-      @Nullable RunScheduleStep step)
+      @Nullable RunScheduleStep step,
+      @Nullable CreditCount creditCount)
       implements SettlementMessage {
     private static final int TYPE = 1;
 
@@ -96,6 +105,7 @@ public sealed interface SettlementMessage {
       schedule.writeTo(writer);
       writer.writeVarLong(ledgerTerm);
       ScheduleProgress.writeNullableStep(writer, step);
+      CreditCount.writeNullable(writer, creditCount);
     }
   }
 
@@ -126,13 +136,15 @@ public sealed interface SettlementMessage {
       long sealedEpoch,
       List<Integer> voterIds,
       long scheduleStep,
-      boolean endingAuctions) {
+      boolean endingAuctions,
+      boolean hasCreditLimits) {
     private static ShardStatus readFrom(ByteReader reader) {
       return new ShardStatus(
           reader.readVarInt(),
           reader.readVarLong(),
           ListCodec.readList(reader, ByteReader::readVarInt),
           reader.readVarLong(),
+          reader.readBoolean(),
           reader.readBoolean());
     }
 
@@ -142,6 +154,7 @@ public sealed interface SettlementMessage {
       ListCodec.writeList(writer, voterIds, (nodeId, output) -> output.writeVarInt(nodeId));
       writer.writeVarLong(scheduleStep);
       writer.writeBoolean(endingAuctions);
+      writer.writeBoolean(hasCreditLimits);
     }
   }
 
@@ -219,6 +232,42 @@ public sealed interface SettlementMessage {
       writer.writeByte(TYPE);
       writer.writeVarInt(shard);
       writer.writeVarLong(epoch);
+      writer.writeBoolean(last);
+      writer.writeByteArray(bytes);
+    }
+  }
+
+  /** Asks again for a shard's answer to a count. A replica that lacks it does not respond. */
+  record ExposureRequest(int shard, long countId) implements SettlementMessage {
+    private static final int TYPE = 20;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarInt(shard);
+      writer.writeVarLong(countId);
+    }
+  }
+
+  /** The next bytes of an {@link ExposureReport}. Its parts are consecutive frames. */
+  record ExposurePart(int shard, boolean last, byte[] bytes) implements SettlementMessage {
+    private static final int TYPE = 21;
+    private static final int PART_BYTES = 256 << 10;
+
+    static void sendReport(int shard, ExposureReport report, Connection connection) {
+      ByteWriter encoded = new ByteWriter();
+      report.writeTo(encoded);
+      for (int offset = 0; offset < encoded.getLength(); offset += PART_BYTES) {
+        int endOffset = Math.min(encoded.getLength(), offset + PART_BYTES);
+        byte[] bytes = Arrays.copyOfRange(encoded.getArray(), offset, endOffset);
+        new ExposurePart(shard, endOffset == encoded.getLength(), bytes).send(connection);
+      }
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarInt(shard);
       writer.writeBoolean(last);
       writer.writeByteArray(bytes);
     }

@@ -27,8 +27,9 @@ class StaleCutTest {
   private final ShardEpochs epochs = new ShardEpochs();
   private final List<DaySchedule> proposedSchedules = new ArrayList<>();
   private final List<SettlementMessage> replies = new ArrayList<>();
-  private final Cut lostLeaderCut = new Cut(6, 5, false, new DaySchedule(1, 105, 0), 7, null);
-  private final Cut recoveredLeaderCut = new Cut(6, 4, false, DaySchedule.NONE, 1_000_001, null);
+  private final Cut lostLeaderCut = new Cut(6, 5, false, new DaySchedule(1, 105, 0), 7, null, null);
+  private final Cut recoveredLeaderCut =
+      new Cut(6, 4, false, DaySchedule.NONE, 1_000_001, null, null);
 
   @BeforeEach
   void startFencedShard() {

@@ -3,10 +3,12 @@ package com.rivanne.operator.control;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
+import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ListingException;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
+import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.operator.AsyncLoop;
@@ -33,12 +35,18 @@ import org.jspecify.annotations.Nullable;
 public final class VenueControls {
   public static final String REPEAT_ADVICE = "run the same command again to complete it";
 
+  private static final Duration COUNT_POLL_INTERVAL = Duration.ofMillis(50);
+  // The count in progress, one that may have begun elsewhere, and one that follows the command.
+  private static final int COUNTS_PER_LIMIT_CHANGE = 3;
+
   private final OperatorSession session;
+  private final Duration timeout;
   private final List<ControlClient> clients;
 
   /** {@code timeout} is how long a shard that does not answer is retried. */
   public VenueControls(OperatorSession session, Duration timeout) {
     this.session = session;
+    this.timeout = timeout;
     clients =
         IntStream.range(0, session.getConfig().getShardCount())
             .mapToObj(shard -> new ControlClient(session, shard, timeout))
@@ -91,6 +99,27 @@ public final class VenueControls {
   public CompletableFuture<ShardAnswers<Outcome>> changeAllInstruments(
       Function<List<Integer>, ShardCommand> command) {
     return changeSelection(streamShards(), ShardListing::openInstruments, command);
+  }
+
+  /**
+   * Changes credit limits, and waits until every shard decides by a count of the exposures under
+   * the new limits. Needs every shard and the ledger.
+   */
+  public CompletableFuture<CreditLimits> setCreditLimits(SetCreditLimits command) {
+    return submitCommand(command)
+        .thenCompose(
+            answers -> {
+              answers.requireAll("any other shard has applied it; " + REPEAT_ADVICE);
+              return readStates();
+            })
+        .thenCompose(
+            first ->
+                awaitCreditCounts(
+                    first, first, session.getEventLoop().getTimeNs() + timeout.toNanos()));
+  }
+
+  public CreditClient createCreditClient() {
+    return new CreditClient(session, timeout);
   }
 
   public CompletableFuture<ShardAnswers<Outcome>> readStates() {
@@ -156,6 +185,28 @@ public final class VenueControls {
                             instruments == null
                                 ? listing.openInstruments()
                                 : selectOpenInstruments(instruments, listing))));
+  }
+
+  private CompletableFuture<CreditLimits> awaitCreditCounts(
+      ShardAnswers<Outcome> first, ShardAnswers<Outcome> latest, long deadlineNs) {
+    String advice =
+        "the limits are stored, but the exposures are not counted yet; " + REPEAT_ADVICE;
+    List<Outcome> before = List.copyOf(first.requireAll(advice));
+    List<Outcome> after = List.copyOf(latest.requireAll(advice));
+    if (IntStream.range(0, after.size())
+        .allMatch(
+            shard ->
+                after.get(shard).creditLimits().isEmpty()
+                    || after.get(shard).creditCount()
+                        >= before.get(shard).creditCount() + COUNTS_PER_LIMIT_CHANGE)) {
+      return CompletableFuture.completedFuture(after.getFirst().creditLimits());
+    }
+    if (session.getEventLoop().getTimeNs() - deadlineNs >= 0) {
+      throw new OperatorException("the ledger's leader does not reach every shard: " + advice);
+    }
+    return AsyncLoop.waitFor(session.getEventLoop(), COUNT_POLL_INTERVAL)
+        .thenCompose(_ -> readStates())
+        .thenCompose(next -> awaitCreditCounts(first, next, deadlineNs));
   }
 
   private static boolean hasOpened(ShardListing shard, Listing listing) {

@@ -53,7 +53,7 @@ final class MockSealer implements ConnectionHandler {
   }
 
   private ShardStatus createStatus(int shard, long sealedEpoch) {
-    return new ShardStatus(shard, sealedEpoch, config.getReplicaNodeIds(shard), 0, false);
+    return new ShardStatus(shard, sealedEpoch, config.getReplicaNodeIds(shard), 0, false, false);
   }
 
   private void handleCut(Connection connection, Cut cut) {

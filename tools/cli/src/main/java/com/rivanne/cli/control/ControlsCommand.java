@@ -6,7 +6,6 @@ import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.InstrumentBand;
 import com.rivanne.cluster.control.InstrumentStatus;
-import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.configuration.FirmRanges;
 import com.rivanne.console.CommandException;
@@ -21,7 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,23 +33,14 @@ import picocli.CommandLine.Mixin;
 public final class ControlsCommand extends ControlCommand {
   @Mixin FormatOption format = new FormatOption();
 
-  private record FirmRule(FirmControl control, FirmSet firms, long value) {
-    @Nullable Object getValueCell() {
-      return switch (control) {
-        case BLOCKED -> null;
-        case MAX_ORDER_VALUE -> Prices.toDecimal(value);
-        case MAX_ORDER_QUANTITY, MAX_ORDER_RATE -> value;
-      };
-    }
-  }
+  private record FirmRule(String name, FirmSet firms, @Nullable Object value) {}
 
   @Override
   void runCommand(VenueControls venue, ClusterConfig config) {
     ShardAnswers<Outcome> answers = venue.readStates().join();
-    Map<Integer, ShardControls> controlsByShard = new TreeMap<>();
-    answers.values().forEach((shard, outcome) -> controlsByShard.put(shard, outcome.controls()));
+
     ClusterConfig current = venue.getConfig();
-    Map<FirmRule, List<Integer>> shardsByRule = groupShardsByRule(controlsByShard);
+    Map<FirmRule, List<Integer>> shardsByRule = groupShardsByRule(answers.values());
     try (RowWriter rows =
         format
             .getFormat()
@@ -86,11 +76,10 @@ public final class ControlsCommand extends ControlCommand {
       shardsByRule.forEach(
           (rule, shards) ->
               rows.writeRow(
-                  rule.control().name().toLowerCase(Locale.ROOT),
+                  rule.name(),
                   null,
-                  FirmRanges.formatFirms(rule.firms())
-                      .replace("-" + ClusterConfig.MAX_FIRM_COUNT, "+"),
-                  rule.getValueCell(),
+                  formatFirms(rule.firms()),
+                  rule.value(),
                   shards.size() == config.getShardCount() ? "all" : RowWriter.formatCell(shards)));
     }
     answers.requireAll("their controls are not listed");
@@ -120,19 +109,42 @@ public final class ControlsCommand extends ControlCommand {
     }
   }
 
-  private static Map<FirmRule, List<Integer>> groupShardsByRule(
-      Map<Integer, ShardControls> controlsByShard) {
+  private static Map<FirmRule, List<Integer>> groupShardsByRule(Map<Integer, Outcome> outcomes) {
     Map<FirmRule, List<Integer>> shardsByRule = new LinkedHashMap<>();
+    BiConsumer<FirmRule, Integer> collector =
+        (rule, shard) -> shardsByRule.computeIfAbsent(rule, _ -> new ArrayList<>()).add(shard);
     for (FirmControl control : FirmControl.values()) {
-      for (Map.Entry<Integer, ShardControls> shard : controlsByShard.entrySet()) {
-        Map<Long, FirmSet> firmsByValue = shard.getValue().getValues(control).groupFirmsByValue();
-        firmsByValue.forEach(
-            (value, firms) ->
-                shardsByRule
-                    .computeIfAbsent(new FirmRule(control, firms, value), _ -> new ArrayList<>())
-                    .add(shard.getKey()));
-      }
+      String name = control.name().toLowerCase(Locale.ROOT);
+      outcomes.forEach(
+          (shard, outcome) ->
+              outcome
+                  .controls()
+                  .getValues(control)
+                  .groupFirmsByValue()
+                  .forEach(
+                      (value, firms) ->
+                          collector.accept(
+                              new FirmRule(name, firms, getValueCell(control, value)), shard)));
     }
+    outcomes.forEach(
+        (shard, outcome) -> {
+          for (CreditRule rule :
+              CreditRule.listRules(outcome.creditLimits(), ClusterConfig.ALL_FIRMS)) {
+            collector.accept(new FirmRule(rule.name(), rule.firms(), rule.value()), shard);
+          }
+        });
     return shardsByRule;
+  }
+
+  private static @Nullable Object getValueCell(FirmControl control, long value) {
+    return switch (control) {
+      case BLOCKED -> null;
+      case MAX_ORDER_VALUE -> Prices.toDecimal(value);
+      case MAX_ORDER_QUANTITY, MAX_ORDER_RATE -> value;
+    };
+  }
+
+  static String formatFirms(FirmSet firms) {
+    return FirmRanges.formatFirms(firms).replace("-" + ClusterConfig.MAX_FIRM_COUNT, "+");
   }
 }

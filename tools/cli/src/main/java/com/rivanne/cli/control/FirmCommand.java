@@ -19,13 +19,14 @@ import picocli.CommandLine.Parameters;
 /** Groups the operator's commands for firms. */
 @Command(
     name = "firm",
-    description = "Add, block, unblock or limit firms.",
+    description = "Add, block, unblock or limit firms, or print their credit usage.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       FirmCommand.AddCommand.class,
       FirmCommand.BlockCommand.class,
       FirmCommand.UnblockCommand.class,
-      LimitFirmCommand.class
+      LimitFirmCommand.class,
+      FirmUsageCommand.class
     })
 public final class FirmCommand {
   static final String FIRMS_DESCRIPTION = "Firms, such as 7 or 1-10,42, or all.";

@@ -51,8 +51,7 @@ record ClusterOperator(OperatorSession session) implements RecorderOptions.Opera
         .thenApply(answers -> answers.requireAll(VenueControls.REPEAT_ADVICE));
   }
 
-  private static ShardCommand createCommand(
-      Restriction restriction, List<Integer> ids, boolean inForce) {
+  private ShardCommand createCommand(Restriction restriction, List<Integer> ids, boolean inForce) {
     Function<FirmControl, ShardCommand> firmCommand =
         control ->
             new ShardCommand.SetFirmControl(
@@ -70,6 +69,13 @@ record ClusterOperator(OperatorSession session) implements RecorderOptions.Opera
                   : null);
       case FIRM_QUANTITY_LIMIT -> firmCommand.apply(FirmControl.MAX_ORDER_QUANTITY);
       case FIRM_VALUE_LIMIT -> firmCommand.apply(FirmControl.MAX_ORDER_VALUE);
+      case CREDIT_LIMIT ->
+          new ShardCommand.SetCreditLimits(
+              FirmSet.of(restriction.firm()),
+              inForce ? restriction.limit() : 0,
+              0,
+              0,
+              session.getConfig().getShardCount());
       case RATE_LIMITED -> firmCommand.apply(FirmControl.MAX_ORDER_RATE);
       default -> firmCommand.apply(FirmControl.BLOCKED);
     };

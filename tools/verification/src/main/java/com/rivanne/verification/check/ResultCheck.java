@@ -16,7 +16,8 @@ import java.util.Set;
 /** Checks that the results of all attempts agree with each other. */
 record ResultCheck(RecordIndex index, Findings findings) {
   private static final Set<Reason> SHARD_REFUSALS =
-      EnumSet.of(Reason.SETTLEMENT_LAG, Reason.DISK_FULL, Reason.OUT_OF_ORDER);
+      EnumSet.of(
+          Reason.SETTLEMENT_LAG, Reason.DISK_FULL, Reason.CREDIT_PENDING, Reason.OUT_OF_ORDER);
 
   void checkResults() {
     Map<RequestKey, RequestHistory> owners = new HashMap<>();
@@ -71,8 +72,8 @@ record ResultCheck(RecordIndex index, Findings findings) {
         && !isRetriedByClient(attempt)) {
       findings.checkThat(
           Promise.REFUSALS,
-          answer.reason() != Reason.SETTLEMENT_LAG,
-          () -> "settlement lag refused the cancel " + attempt);
+          answer.reason() != Reason.SETTLEMENT_LAG && answer.reason() != Reason.CREDIT_PENDING,
+          () -> answer.reason().getLabel() + " refused the cancel " + attempt);
     }
   }
 

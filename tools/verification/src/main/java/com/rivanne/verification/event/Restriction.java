@@ -1,6 +1,7 @@
 package com.rivanne.verification.event;
 
 import com.rivanne.client.Request;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
@@ -11,7 +12,7 @@ import java.math.BigDecimal;
 /**
  * A halt or a closure of {@code instrument}, its opening auction with the reference price {@code
  * limit}, its price band around {@code limit}, a block of {@code firm}, or a {@code limit} on that
- * firm's order quantity, value or rate.
+ * firm's order quantity, value or rate, or gross exposure.
  *
  * @param reason the result that it causes, which tells them apart
  */
@@ -55,16 +56,23 @@ public record Restriction(Reason reason, String instrument, int firm, long limit
           case FIRM_VALUE_LIMIT ->
               request.price() != null
                   && Prices.toUnits(request.price()) * request.quantity() > limit;
+          // Whatever else the firm has traded or holds only adds to its gross exposure.
+          case CREDIT_LIMIT ->
+              request.action() == Action.NEW
+                  && request.price() != null
+                  && Prices.toUnits(request.price()) * request.quantity() > limit;
           default -> false;
         };
   }
 
   /**
-   * Also holds where the book decides: under a band, and for a market order under a value limit.
+   * Also holds where the book decides: under a band or a credit limit, and for a market order under
+   * a value limit.
    */
   public boolean mayForbidRequest(Request request) {
     return forbidsRequest(request)
         || (reason == Reason.PRICE_BAND && request.instrument().equals(instrument))
+        || (reason == Reason.CREDIT_LIMIT && request.firm() == firm)
         || (reason == Reason.FIRM_VALUE_LIMIT
             && request.firm() == firm
             && request.type() == OrderType.MARKET);

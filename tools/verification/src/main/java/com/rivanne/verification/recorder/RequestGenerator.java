@@ -68,6 +68,7 @@ final class RequestGenerator {
                 Reason.FIRM_BLOCKED,
                 Reason.FIRM_QUANTITY_LIMIT,
                 Reason.FIRM_VALUE_LIMIT,
+                Reason.CREDIT_LIMIT,
                 Reason.RATE_LIMITED));
     // An auction lasts about half a second, in which only a busy instrument's book crosses.
     String symbol =
@@ -77,7 +78,7 @@ final class RequestGenerator {
     long limit =
         switch (reason) {
           // The drawn price can be 0, and a limit of 0 would lift the control.
-          case FIRM_VALUE_LIMIT ->
+          case FIRM_VALUE_LIMIT, CREDIT_LIMIT ->
               Math.max(1, Prices.toUnits(drawPrice(symbol, Side.BUY)) * MAX_QUANTITY / 2);
           case PRICE_BAND, NOT_ALLOWED_IN_PHASE ->
               MID_PRICE_TICKS * Objects.requireNonNull(instrumentsBySymbol.get(symbol)).tickSize();

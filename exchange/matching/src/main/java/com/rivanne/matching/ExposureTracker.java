@@ -1,0 +1,230 @@
+package com.rivanne.matching;
+
+import static com.rivanne.protocol.FirmExposure.SATURATED;
+
+import com.rivanne.cluster.control.CreditLimits;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.matching.book.OrderBook;
+import com.rivanne.matching.book.OrderStore;
+import com.rivanne.matching.credit.ExposureTable;
+import com.rivanne.matching.credit.ShardCredit;
+import com.rivanne.matching.credit.TradedValues;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Side;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Turns a shard's orders and fills into the exposures of the firms that have a credit limit. Owned
+ * by the shard's event loop.
+ *
+ * <p>A resting order counts at its limit price. A market order or a sell that enters an auction can
+ * trade above that, so it counts at least at the reference price until the auction ends.
+ */
+final class ExposureTracker {
+  private static final int BUY = Side.BUY.getCode();
+  private static final int SELL = Side.SELL.getCode();
+
+  private final Markets markets;
+  private final OrderStore orders;
+  private final TradedValues tradedValues = new TradedValues();
+  private final ShardCredit credit = new ShardCredit();
+  private final ExposureTable table = credit.getTable();
+  // By instrument and order ID, the prices of the orders that count above their limit price.
+  private final Int2ObjectHashMap<Long2LongHashMap> auctionPrices = new Int2ObjectHashMap<>();
+
+  ExposureTracker(Markets markets) {
+    this.markets = markets;
+    orders = markets.getOrders();
+  }
+
+  /** Returns {@code price} times {@code quantity}, or {@code SATURATED} if that is less. */
+  static long computeValue(long price, long quantity) {
+    return Limits.isValidNotional(price, quantity) || price < SATURATED / quantity
+        ? price * quantity
+        : SATURATED;
+  }
+
+  ShardCredit getCredit() {
+    return credit;
+  }
+
+  TradedValues getTradedValues() {
+    return tradedValues;
+  }
+
+  /** Applies {@code limits} to those of {@code firms} that the shard lists. */
+  void setLimits(CreditLimits limits, FirmSet firms) {
+    credit.setLimits(limits, firms.limitTo(markets.getConfig().firmCount()), this::loadExposures);
+  }
+
+  /** Call once the shard lists more than {@code previousFirmCount} firms. */
+  void addFirms(int previousFirmCount) {
+    int firmCount = markets.getConfig().firmCount();
+    if (firmCount > previousFirmCount && !credit.getLimits().isEmpty()) {
+      setLimits(credit.getLimits(), FirmSet.ofRange(previousFirmCount + 1, firmCount));
+    }
+  }
+
+  /** Call once every order of the day has expired. */
+  void startDay() {
+    tradedValues.clearValues();
+    auctionPrices.clear();
+    credit.startDay();
+  }
+
+  /** Call once {@code order} rests in {@code book}. */
+  void addOrder(int order, OrderBook book) {
+    if (table.isEmpty() || !table.isLimited(orders.getFirm(order))) {
+      return;
+    }
+    long price = book.isCollecting() ? assignAuctionPrice(order) : orders.getPrice(order);
+    changeOpenValue(order, computeValue(price, orders.getRemainingQuantity(order)));
+  }
+
+  /** Call before {@code order} loses {@code quantity} without a fill. */
+  void removeQuantity(int order, long quantity) {
+    if (!table.isEmpty()) {
+      changeOpenValue(order, -computeValue(getCountedPrice(order), quantity));
+    }
+  }
+
+  /** Call before {@code order} leaves its book without a fill. */
+  void removeOrder(int order) {
+    if (!table.isEmpty()) {
+      removeQuantity(order, orders.getRemainingQuantity(order));
+      removeAuctionPrice(order);
+    }
+  }
+
+  /** Records a fill at the limit price of the order that rested on {@code restingSide}. */
+  void addFill(int buyFirm, int sellFirm, int restingSide, long value) {
+    tradedValues.addFill(buyFirm, sellFirm, value);
+    if (!table.isEmpty()) {
+      table.changeExposures(buyFirm, BUY, -value & (restingSide - 1), value);
+      table.changeExposures(sellFirm, SELL, -value & -restingSide, value);
+    }
+  }
+
+  void addAuctionFill(int buyOrder, int sellOrder, long price, long quantity) {
+    tradedValues.addFill(orders.getFirm(buyOrder), orders.getFirm(sellOrder), price * quantity);
+    if (!table.isEmpty()) {
+      fillAuctionOrder(buyOrder, BUY, price, quantity);
+      fillAuctionOrder(sellOrder, SELL, price, quantity);
+    }
+  }
+
+  /** Takes a busted fill of the open day out of both firms' exposures. */
+  void reverseFill(int buyFirm, int sellFirm, long value) {
+    table.changeExposures(buyFirm, BUY, 0, -tradedValues.subtractValue(buyFirm, BUY, value));
+    table.changeExposures(sellFirm, SELL, 0, -tradedValues.subtractValue(sellFirm, SELL, value));
+  }
+
+  /**
+   * Call after a change of phase. The sells that outlast an auction return to their limit prices.
+   */
+  void updatePhase(int instrumentId) {
+    OrderBook book = markets.getBook(instrumentId);
+    Long2LongHashMap prices = book.isCollecting() ? null : auctionPrices.remove(instrumentId);
+    if (prices == null || prices.isEmpty()) {
+      return;
+    }
+    long highestPrice = Collections.max(prices.values());
+    for (int order = book.findBestOrder(Side.SELL);
+        order != OrderStore.NONE && orders.getPrice(order) < highestPrice;
+        order = book.findNextOrder(order)) {
+      long excess = prices.get(orders.getOrderId(order)) - orders.getPrice(order);
+      changeOpenValue(
+          order, -computeValue(Math.max(0, excess), orders.getRemainingQuantity(order)));
+    }
+  }
+
+  /** Returns the price at which a resting order of a limited firm counts. */
+  long getCountedPrice(int order) {
+    Long2LongHashMap prices =
+        auctionPrices.isEmpty() ? null : auctionPrices.get(orders.getInstrumentId(order));
+    return Math.max(
+        orders.getPrice(order), prices == null ? 0 : prices.get(orders.getOrderId(order)));
+  }
+
+  long estimateHeapBytes() {
+    return tradedValues.estimateHeapBytes() + table.estimateHeapBytes();
+  }
+
+  /** Returns an encoder of the prices of auction orders that any thread may run. */
+  Consumer<ByteWriter> captureAuctionPrices() {
+    var copies = new TreeMap<Integer, Long2LongHashMap>();
+    auctionPrices.forEach((id, prices) -> copies.put(id, new Long2LongHashMap(prices)));
+    return writer ->
+        copies.forEach(
+            (instrumentId, prices) ->
+                new TreeMap<>(prices)
+                    .forEach(
+                        (orderId, price) -> {
+                          writer.writeVarInt(instrumentId);
+                          writer.writeVarLong(orderId);
+                          writer.writeVarLong(price);
+                        }));
+  }
+
+  /** Reads to the end of {@code reader}. */
+  void restoreAuctionPrices(ByteReader reader) {
+    while (reader.hasRemaining()) {
+      putAuctionPrice(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  private void loadExposures(BitSet firms) {
+    for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
+      table.changeExposures(firm, BUY, 0, tradedValues.getValue(firm, BUY));
+      table.changeExposures(firm, SELL, 0, tradedValues.getValue(firm, SELL));
+    }
+    for (int order = 0; order < orders.getHandleLimit(); order++) {
+      if (orders.isLive(order) && firms.get(orders.getFirm(order))) {
+        addOrder(order, markets.getBook(orders.getInstrumentId(order)));
+      }
+    }
+  }
+
+  private long assignAuctionPrice(int order) {
+    int instrumentId = orders.getInstrumentId(order);
+    long price = orders.getPrice(order);
+    long referencePrice = markets.getMarket(instrumentId).getPrices().getReferencePrice();
+    if (referencePrice <= price || (price != Prices.NONE && orders.getSide(order) == Side.BUY)) {
+      removeAuctionPrice(order);
+      return price;
+    }
+    putAuctionPrice(instrumentId, orders.getOrderId(order), referencePrice);
+    return referencePrice;
+  }
+
+  private void putAuctionPrice(int instrumentId, long orderId, long price) {
+    auctionPrices
+        .computeIfAbsent(instrumentId, _ -> new Long2LongHashMap(Prices.NONE))
+        .put(orderId, price);
+  }
+
+  private void removeAuctionPrice(int order) {
+    Long2LongHashMap prices =
+        auctionPrices.isEmpty() ? null : auctionPrices.get(orders.getInstrumentId(order));
+    if (prices != null) {
+      prices.remove(orders.getOrderId(order));
+    }
+  }
+
+  private void fillAuctionOrder(int order, int side, long price, long quantity) {
+    long countedValue = computeValue(getCountedPrice(order), quantity);
+    table.changeExposures(orders.getFirm(order), side, -countedValue, price * quantity);
+  }
+
+  private void changeOpenValue(int order, long change) {
+    table.changeExposures(orders.getFirm(order), orders.getSide(order).getCode(), change, 0);
+  }
+}

@@ -1,0 +1,224 @@
+package com.rivanne.matching.credit;
+
+import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
+import static com.rivanne.cluster.credit.ExposureRows.GROSS;
+import static com.rivanne.cluster.credit.ExposureRows.NET;
+import static com.rivanne.protocol.FirmExposure.SATURATED;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderRequest;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/**
+ * One record for each firm with a credit limit on a shard: its exposures there, and the ceiling to
+ * which an order may raise each. A gross exposure that reaches {@code SATURATED} freezes the record
+ * for the day, so no sum overflows. Not thread-safe.
+ */
+public final class ExposureTable {
+  // Each of the first three is followed by a word for each exposure. An order reads only two.
+  static final int CURRENT = 0;
+  static final int CEILING = EXPOSURE_COUNT;
+  // What the shard's latest report has told the ledger.
+  static final int REPORTED = 2 * EXPOSURE_COUNT;
+  // The gross cap, and then that of both net exposures.
+  static final int CAP = 3 * EXPOSURE_COUNT;
+  private static final int WORD_COUNT = CAP + 2;
+
+  // A page has the firms of one word of a bitmap.
+  private static final int PAGE_SHIFT = 6;
+  private static final int PAGE_WORDS = WORD_COUNT << PAGE_SHIFT;
+  private static final long[] NO_PAGE = {};
+
+  private long[][] pages = {};
+  private long[] limitedBits = {};
+  // The firms whose exposures may differ from the reported ones.
+  private long[] changedBits = {};
+  private int pageCount;
+
+  // Only written, so that the compiler cannot remove the loads.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
+
+  /** Returns whether no firm has a record. */
+  public boolean isEmpty() {
+    return pageCount == 0;
+  }
+
+  /** Accepts any number, also one that is no firm's. */
+  public boolean isLimited(int firm) {
+    int index = firm >>> PAGE_SHIFT;
+    return index < limitedBits.length && ((limitedBits[index] >>> firm) & 1) != 0;
+  }
+
+  /** Returns whether an order that adds {@code value} leaves a limited firm within its ceilings. */
+  public boolean admitsIncrease(int firm, int side, long value) {
+    long[] page = getPage(firm);
+    int offset = getOffset(firm);
+    long grossRoom = page[offset + CEILING + GROSS] - page[offset + CURRENT + GROSS];
+    long netRoom = page[offset + CEILING + NET + side] - page[offset + CURRENT + NET + side];
+    return value <= Math.min(grossRoom, netRoom);
+  }
+
+  /**
+   * Changes the exposures of {@code firm}, if it is limited.
+   *
+   * @param openChange the change in the value of its open orders on {@code side}
+   * @param tradedChange the change in the value that it has traded on that side
+   */
+  public void changeExposures(int firm, int side, long openChange, long tradedChange) {
+    if (!isLimited(firm)) {
+      return;
+    }
+    long[] page = getPage(firm);
+    int offset = getOffset(firm) + CURRENT;
+    if (page[offset + GROSS] < SATURATED) {
+      page[offset + GROSS] += openChange + tradedChange;
+      page[offset + NET + side] += openChange + tradedChange;
+      page[offset + NET + (side ^ 1)] -= tradedChange;
+    }
+    markChanged(firm);
+  }
+
+  /** Reads the records of the first {@code count} requests into the CPU cache. */
+  public void preloadRecords(OrderRequest[] requests, int count) {
+    if (isEmpty()) {
+      return;
+    }
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      int firm = requests[index].getFirm();
+      if (isLimited(firm)) {
+        long[] page = getPage(firm);
+        sum += page[getOffset(firm)] + page[getOffset(firm) + REPORTED - 1];
+      }
+    }
+    loadSink = sum;
+  }
+
+  public long estimateHeapBytes() {
+    return (long) pageCount * PAGE_WORDS * Long.BYTES;
+  }
+
+  /** Returns an exposure of a firm that has a record, which is at most {@code SATURATED}. */
+  long getExposure(int firm, int exposure) {
+    long[] page = getPage(firm);
+    int offset = getOffset(firm) + CURRENT;
+    return page[offset + GROSS] < SATURATED ? page[offset + exposure] : SATURATED;
+  }
+
+  long[] getPage(int firm) {
+    return pages[firm >>> PAGE_SHIFT];
+  }
+
+  static int getOffset(int firm) {
+    return (firm & ((1 << PAGE_SHIFT) - 1)) * WORD_COUNT;
+  }
+
+  /** Starts or ends the tracking of {@code firm}, and sets its exposures to zero. */
+  void setLimited(int firm, boolean limited) {
+    createPage(firm);
+    int index = firm >>> PAGE_SHIFT;
+    limitedBits[index] =
+        limited ? limitedBits[index] | 1L << firm : limitedBits[index] & ~(1L << firm);
+    int offset = getOffset(firm) + CURRENT;
+    Arrays.fill(pages[index], offset, offset + EXPOSURE_COUNT, 0);
+    markChanged(firm);
+  }
+
+  void markChanged(int firm) {
+    changedBits[firm >>> PAGE_SHIFT] |= 1L << firm;
+  }
+
+  BitSet listLimitedFirms() {
+    return BitSet.valueOf(limitedBits);
+  }
+
+  BitSet takeChangedFirms() {
+    BitSet firms = BitSet.valueOf(changedBits);
+    Arrays.fill(changedBits, 0);
+    return firms;
+  }
+
+  void removeAllRecords() {
+    pages = new long[0][];
+    limitedBits = new long[0];
+    changedBits = new long[0];
+    pageCount = 0;
+  }
+
+  /** Returns an encoder of the current state that any thread may run. */
+  Consumer<ByteWriter> captureState() {
+    ExposureTable copy = new ExposureTable();
+    copy.pages = Arrays.stream(pages).map(long[]::clone).toArray(long[][]::new);
+    copy.limitedBits = limitedBits.clone();
+    copy.changedBits = changedBits.clone();
+    return copy::writeTo;
+  }
+
+  void restoreState(ByteReader reader) {
+    FirmSet limitedFirms = FirmSet.readFrom(reader);
+    FirmSet changedFirms = FirmSet.readFrom(reader);
+    long[] previous = new long[WORD_COUNT];
+    for (int firm : limitedFirms.union(changedFirms).streamFirms().toArray()) {
+      setLimited(firm, limitedFirms.contains(firm));
+      long[] page = getPage(firm);
+      int offset = getOffset(firm);
+      for (int word = WORD_COUNT - 1; word >= 0; word--) {
+        page[offset + word] =
+            predictWord(page, offset, word, previous) + reader.readSignedVarLong();
+      }
+      System.arraycopy(page, offset, previous, 0, WORD_COUNT);
+    }
+    Arrays.fill(changedBits, 0);
+    changedFirms.streamFirms().forEach(this::markChanged);
+  }
+
+  private void writeTo(ByteWriter writer) {
+    FirmSet limitedFirms = FirmSet.of(listLimitedFirms().stream().toArray());
+    FirmSet changedFirms = FirmSet.of(BitSet.valueOf(changedBits).stream().toArray());
+    limitedFirms.writeTo(writer);
+    changedFirms.writeTo(writer);
+    long[] previous = new long[WORD_COUNT];
+    for (int firm : limitedFirms.union(changedFirms).streamFirms().toArray()) {
+      long[] page = getPage(firm);
+      int offset = getOffset(firm);
+      for (int word = WORD_COUNT - 1; word >= 0; word--) {
+        writer.writeSignedVarLong(page[offset + word] - predictWord(page, offset, word, previous));
+      }
+      System.arraycopy(page, offset, previous, 0, WORD_COUNT);
+    }
+  }
+
+  /** Returns what a word of an idle firm's record holds, given its later words. */
+  private static long predictWord(long[] page, int offset, int word, long[] previousRecord) {
+    if (word >= REPORTED) {
+      return word >= CAP ? previousRecord[word] : 0;
+    }
+    int exposure = word % EXPOSURE_COUNT;
+    return page[offset + REPORTED + exposure]
+        + (word >= CEILING ? page[offset + getCapWord(exposure)] : 0);
+  }
+
+  static int getCapWord(int exposure) {
+    return CAP + Math.min(exposure, NET);
+  }
+
+  private void createPage(int firm) {
+    int index = firm >>> PAGE_SHIFT;
+    if (index >= pages.length) {
+      int oldLength = pages.length;
+      pages = Arrays.copyOf(pages, index + index / 8 + 1);
+      Arrays.fill(pages, oldLength, pages.length, NO_PAGE);
+      limitedBits = Arrays.copyOf(limitedBits, pages.length);
+      changedBits = Arrays.copyOf(changedBits, pages.length);
+    }
+    if (pages[index].length == 0) {
+      pages[index] = new long[PAGE_WORDS];
+      pageCount++;
+    }
+  }
+}

@@ -1,0 +1,325 @@
+package com.rivanne.matching.credit;
+
+import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
+import static com.rivanne.cluster.credit.ExposureRows.GROSS;
+import static com.rivanne.cluster.credit.ExposureRows.NET;
+import static com.rivanne.matching.credit.ExposureTable.CEILING;
+import static com.rivanne.matching.credit.ExposureTable.REPORTED;
+import static com.rivanne.protocol.FirmExposure.SATURATED;
+
+import com.rivanne.cluster.control.CreditLimits;
+import com.rivanne.cluster.credit.CreditCount;
+import com.rivanne.cluster.credit.ExposureReport;
+import com.rivanne.cluster.credit.ExposureRows;
+import com.rivanne.codec.BitMixer;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.matching.credit.Reservations.Reservation;
+import com.rivanne.matching.credit.VenueTotals.Total;
+import com.rivanne.protocol.FirmExposure;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Reason;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how far an order may raise a firm's exposures on one shard. Owned by the shard's event
+ * loop; changed only by log entries.
+ *
+ * <p>Each {@link CreditCount} confirms the shard's previous report and produces its next. An
+ * exposure may rise to the lower of those two reports plus the cap, and, if the ledger has
+ * published the firm's total, only until that total reaches the limit. So an exposure that a count
+ * finds over its limit cannot rise above what that count had of it. Take the last count that was
+ * within the limit: every shard has reported for it, and has added at most one cap since. The sum
+ * over all shards is therefore at most the limit plus their caps, whatever counts are late, lost or
+ * repeated.
+ *
+ * <p>A count that does not name the latest report confirms nothing. The shard then reports in full,
+ * which makes the ledger start again. That covers a new leader of the ledger, the close of a day,
+ * and a log that a recovery or a restore has shortened.
+ */
+public final class ShardCredit {
+  // The cap of an exposure without a limit.
+  private static final long NO_CAP = 2 * SATURATED;
+
+  private final ExposureTable table = new ExposureTable();
+  private final VenueTotals totals = new VenueTotals();
+  private final Reservations reservations = new Reservations();
+  private final ExposureRows changeRows = new ExposureRows();
+  private final ExposureRows requestRows = new ExposureRows();
+  private final long[] row = new long[EXPOSURE_COUNT];
+  private CreditLimits limits = CreditLimits.NONE;
+  private boolean limitsReported;
+  // The firms that have got their first limit since the latest report.
+  private final BitSet unreportedFirms = new BitSet();
+  private @Nullable ExposureReport report;
+  private boolean capsRenewed;
+  private long renewalCount;
+
+  public ExposureTable getTable() {
+    return table;
+  }
+
+  public CreditLimits getLimits() {
+    return limits;
+  }
+
+  /** Returns the answer to the latest count, or null if there was none since the last reset. */
+  public @Nullable ExposureReport getReport() {
+    return report;
+  }
+
+  /** Returns the number of counts that have renewed the caps. */
+  public long getRenewalCount() {
+    return renewalCount;
+  }
+
+  public FirmExposure describeFirm(int firm) {
+    return table.isLimited(firm)
+        ? new FirmExposure(
+            table.getExposure(firm, GROSS),
+            table.getExposure(firm, NET),
+            table.getExposure(firm, NET + 1),
+            limits.maxGross().getValue(firm),
+            limits.maxNet().getValue(firm))
+        : FirmExposure.UNLIMITED;
+  }
+
+  /**
+   * Decides an order of a limited firm that adds a positive {@code value}. The caller must accept
+   * it if the result is {@link Reason#NONE}.
+   */
+  public Reason admitIncrease(int firm, int side, long value) {
+    if (table.admitsIncrease(firm, side, value)) {
+      if (reservations.onOrderAccepted(firm, side, value)) {
+        table.markChanged(firm);
+      }
+      return Reason.NONE;
+    }
+    if (exceedsLimit(firm, GROSS, value) || exceedsLimit(firm, NET + side, value)) {
+      return Reason.CREDIT_LIMIT;
+    }
+    reservations.onOrderRefused(firm, side, value);
+    return Reason.CREDIT_PENDING;
+  }
+
+  /**
+   * Applies {@code newLimits} to {@code firms}.
+   *
+   * @param exposureLoader adds to the table what the firms that had no limit have traded and hold
+   */
+  public void setLimits(CreditLimits newLimits, FirmSet firms, Consumer<BitSet> exposureLoader) {
+    limits = newLimits;
+    limitsReported = false;
+    if (limits.isEmpty()) {
+      clearCounts();
+      return;
+    }
+    FirmSet limitedFirms = limits.listLimitedFirms();
+    BitSet addedFirms = new BitSet();
+    int[] changedFirms = firms.streamFirms().toArray();
+    for (int firm : changedFirms) {
+      boolean limited = limitedFirms.contains(firm);
+      if (limited != table.isLimited(firm)) {
+        table.setLimited(firm, limited);
+        reservations.removeReservation(firm);
+        addedFirms.set(firm, limited);
+      }
+    }
+    if (!addedFirms.isEmpty()) {
+      exposureLoader.accept(addedFirms);
+      unreportedFirms.or(addedFirms);
+    }
+    for (int firm : changedFirms) {
+      if (table.isLimited(firm)) {
+        setCaps(firm, addedFirms.get(firm));
+      }
+    }
+  }
+
+  /** Call once every order of the day has expired. */
+  public void startDay() {
+    FirmSet limitedFirms = FirmSet.of(table.listLimitedFirms().stream().toArray());
+    clearCounts();
+    setLimits(limits, limitedFirms, _ -> {});
+  }
+
+  /** Applies a count that has at most one receipt. A repeat of the latest count has no effect. */
+  public void applyCount(CreditCount count, int tradingDay) {
+    ExposureReport previous = report;
+    if (previous != null && previous.countId() == count.id()) {
+      return;
+    }
+    boolean confirmed =
+        previous != null
+            && !count.receipts().isEmpty()
+            && count.receipts().getFirst().reportDigest() == previous.digest();
+    BitSet firms = table.takeChangedFirms();
+    if (confirmed) {
+      adoptTotals(count, previous != null && previous.full(), firms);
+    }
+    boolean renewsCaps = confirmed && count.complete();
+    if (!renewsCaps || !capsRenewed) {
+      firms.or(table.listLimitedFirms());
+    }
+    firms.or(reservations.getFirms());
+    reservations.applyCount(
+        renewsCaps ? count.receipts().getFirst().grantedFirms() : FirmSet.EMPTY);
+    for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
+      updateFirm(firm, confirmed, renewsCaps && !unreportedFirms.get(firm));
+    }
+    unreportedFirms.clear();
+    capsRenewed = renewsCaps;
+    renewalCount += renewsCaps ? 1 : 0;
+    report = createReport(count.id(), tradingDay, /* full= */ !confirmed);
+    limitsReported = true;
+  }
+
+  /** Returns an encoder of the current state that any thread may run. */
+  public Consumer<ByteWriter> captureState() {
+    ByteWriter state = new ByteWriter();
+    limits.writeTo(state);
+    state.writeBoolean(limitsReported);
+    FirmSet.of(unreportedFirms.stream().toArray()).writeTo(state);
+    state.writeBoolean(report != null);
+    if (report != null) {
+      report.writeTo(state);
+    }
+    state.writeBoolean(capsRenewed);
+    state.writeVarLong(renewalCount);
+    totals.writeTo(state);
+    reservations.writeTo(state);
+    return table.captureState().andThen(writer -> writer.writeBytes(state));
+  }
+
+  public void restoreState(ByteReader reader) {
+    table.restoreState(reader);
+    limits = CreditLimits.readFrom(reader);
+    limitsReported = reader.readBoolean();
+    FirmSet.readFrom(reader).streamFirms().forEach(unreportedFirms::set);
+    report = reader.readBoolean() ? ExposureReport.readFrom(reader) : null;
+    capsRenewed = reader.readBoolean();
+    renewalCount = reader.readVarLong();
+    totals.restoreState(reader);
+    reservations.restoreState(reader);
+  }
+
+  private void clearCounts() {
+    table.removeAllRecords();
+    totals.removeAllTotals();
+    reservations.removeAllReservations();
+    unreportedFirms.clear();
+    report = null;
+  }
+
+  private void adoptTotals(CreditCount count, boolean replacesAll, BitSet firms) {
+    if (replacesAll) {
+      totals.removeAllTotals();
+    }
+    BitSet publishedFirms = new BitSet();
+    totals.applyCount(count, publishedFirms);
+    publishedFirms.and(table.listLimitedFirms());
+    firms.or(publishedFirms);
+  }
+
+  /** Returns whether {@code value} does not fit within the limit, as far as this shard knows. */
+  private boolean exceedsLimit(int firm, int exposure, long value) {
+    return table.getExposure(firm, exposure) + value > findLocalLimit(firm, exposure);
+  }
+
+  /** Returns the exposure on this shard at which the firm is known to reach its limit. */
+  private long findLocalLimit(int firm, int exposure) {
+    long limit = getLimit(firm, exposure);
+    Total total = limit == 0 ? null : totals.findTotal(firm);
+    long localLimit = total == null ? Long.MAX_VALUE : limit - total.getOtherShards(exposure);
+    // Only a net exposure can be negative on the other shards.
+    return exposure == GROSS
+        ? Math.min(localLimit, limit == 0 ? SATURATED - 1 : limit)
+        : localLimit;
+  }
+
+  private long getLimit(int firm, int exposure) {
+    return (exposure == GROSS ? limits.maxGross() : limits.maxNet()).getValue(firm);
+  }
+
+  /** A changed limit lowers the ceilings at once, and raises them with the next count. */
+  private void setCaps(int firm, boolean added) {
+    long[] page = table.getPage(firm);
+    int offset = ExposureTable.getOffset(firm);
+    for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
+      long limit = getLimit(firm, exposure);
+      long cap = limit == 0 ? NO_CAP : limits.getShardCap(firm, limit);
+      long ceiling =
+          Math.min(table.getExposure(firm, exposure) + cap, findLocalLimit(firm, exposure));
+      int ceilingWord = offset + CEILING + exposure;
+      page[ceilingWord] = added || limit == 0 ? ceiling : Math.min(ceiling, page[ceilingWord]);
+      page[offset + ExposureTable.getCapWord(exposure)] = cap;
+    }
+    table.markChanged(firm);
+  }
+
+  /** Sets the ceilings of {@code firm}, and adds its rows to the next report. */
+  private void updateFirm(int firm, boolean confirmed, boolean renewsCap) {
+    long[] page = table.getPage(firm);
+    int offset = ExposureTable.getOffset(firm);
+    Reservation reservation = reservations.findReservation(firm);
+    Total total = totals.findTotal(firm);
+    long changedBits = 0;
+    long unconfirmedBits = renewsCap ? 0 : 1;
+    for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
+      long previous = page[offset + REPORTED + exposure];
+      long counted = previous;
+      long next = table.getExposure(firm, exposure);
+      if (reservation != null) {
+        counted = reservation.raiseToGrant(exposure, counted);
+        next = reservation.isUnused() ? reservation.raiseToGrant(exposure, next) : next;
+      }
+      long cap = page[offset + ExposureTable.getCapWord(exposure)];
+      long ceiling =
+          Math.min(next + cap, renewsCap ? counted + cap : page[offset + CEILING + exposure]);
+      if (total != null && confirmed) {
+        total.setOwnPart(exposure, counted);
+      }
+      if (total != null) {
+        ceiling = Math.min(ceiling, findLocalLimit(firm, exposure));
+      } else if (exposure == GROSS) {
+        ceiling = Math.min(ceiling, SATURATED - 1);
+      }
+      page[offset + CEILING + exposure] = ceiling;
+      page[offset + REPORTED + exposure] = next;
+      row[exposure] = confirmed ? next - previous : next;
+      changedBits |= row[exposure];
+      unconfirmedBits |= next - counted;
+    }
+    if (changedBits != 0) {
+      changeRows.addRow(firm, row);
+    }
+    if (reservation != null && reservation.reportOrder(table, firm, row)) {
+      requestRows.addRow(firm, row);
+    }
+    if (unconfirmedBits != 0) {
+      table.markChanged(firm);
+    }
+  }
+
+  private ExposureReport createReport(long countId, int tradingDay, boolean full) {
+    byte[] changes = changeRows.takeRows();
+    byte[] requests = requestRows.takeRows();
+    long digest = BitMixer.extendDigest(report == null ? tradingDay : report.digest(), countId);
+    for (byte[] rows : new byte[][] {changes, requests}) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(rows);
+      digest = BitMixer.extendDigest(digest, checksum.getValue());
+    }
+    return new ExposureReport(
+        countId,
+        digest,
+        tradingDay,
+        full,
+        full || !limitsReported ? limits : null,
+        changes,
+        requests);
+  }
+}

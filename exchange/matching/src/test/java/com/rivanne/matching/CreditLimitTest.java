@@ -1,0 +1,276 @@
+package com.rivanne.matching;
+
+import static com.rivanne.cluster.control.ShardCommand.SetCreditLimits.UNCHANGED;
+import static com.rivanne.matching.Requests.createBuy;
+import static com.rivanne.matching.Requests.createCancel;
+import static com.rivanne.matching.Requests.createMarketBuy;
+import static com.rivanne.matching.Requests.createMassCancel;
+import static com.rivanne.matching.Requests.createReplace;
+import static com.rivanne.matching.Requests.createSell;
+import static com.rivanne.protocol.Reason.CREDIT_LIMIT;
+import static com.rivanne.protocol.Reason.CREDIT_PENDING;
+import static com.rivanne.protocol.Reason.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
+import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardCommand.ExtendListing;
+import com.rivanne.protocol.AuctionType;
+import com.rivanne.protocol.FirmExposure;
+import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.SelfTradePrevention;
+import com.rivanne.protocol.TimeInForce;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CreditLimitTest {
+  private static final FirmSet FIRM = FirmSet.of(1);
+  private static final long DEFAULT_CAP = 0;
+
+  private final CreditVenue venue = new CreditVenue(3);
+  private final TestShard shard = venue.getShard(0);
+
+  @Test
+  void shouldAcceptUpToTheLimitOnOneShardWithoutACount() {
+    venue.setGrossLimit(1000, DEFAULT_CAP);
+
+    assertThat(submitAll(createBuy("a", 6, 100), createSell("b", 2, 200), createBuy("c", 1, 1)))
+        .containsExactly(NONE, NONE, CREDIT_LIMIT);
+    assertThat(venue.sumExposure(1)).isEqualTo(new FirmExposure(1000, 600, 400, 1000, 0));
+  }
+
+  @Test
+  void shouldRejectExactlyAtTheLimitOnAnotherShardAfterTwoCounts() {
+    venue.setGrossLimit(1000, DEFAULT_CAP);
+    venue.submitRequest(1, createBuy("a", 6, 100));
+    venue.runCounts(2);
+
+    assertThat(submitAll(createBuy("b", 401, 1), createBuy("c", 400, 1)))
+        .containsExactly(CREDIT_LIMIT, NONE);
+    venue.submitRequest(1, createCancel("x", "a"));
+    venue.runCounts(2);
+    assertThat(submitAll(createBuy("b", 401, 1), createBuy("d", 600, 1)))
+        .containsExactly(CREDIT_LIMIT, NONE);
+  }
+
+  @Test
+  void shouldRefuseBeyondTheCapWithoutUsingTheIdAndLetCancelsPass() {
+    venue.setGrossLimit(1000, 100);
+
+    assertThat(submitAll(createBuy("a", 100, 1), createBuy("b", 1, 1), createCancel("x", "a")))
+        .containsExactly(NONE, CREDIT_PENDING, NONE);
+    assertThat(submitAll(createBuy("b", 1, 1))).containsExactly(NONE);
+  }
+
+  @Test
+  void shouldNotAdvanceTheStreamPastAPendingOrder() {
+    venue.setGrossLimit(1000, 100);
+    shard.submitRecord(TestShard.createRecord(createBuy("a", 1, 1), 7, 1, false));
+
+    assertThat(
+            shard.submitRecord(TestShard.createRecord(createBuy("b", 500, 1), 7, 2, true)).reason())
+        .isEqualTo(CREDIT_PENDING);
+    assertThat(
+            shard.submitRecord(TestShard.createRecord(createBuy("c", 1, 1), 7, 3, true)).reason())
+        .isEqualTo(Reason.OUT_OF_ORDER);
+  }
+
+  @Test
+  void shouldReserveTheWholeLimitForOneOrderAboveTheCap() {
+    venue.setGrossLimit(1000, 10);
+
+    assertThat(venue.submitUntilFinal(0, createBuy("a", 1000, 1))).isEqualTo(NONE);
+    assertThat(venue.submitUntilFinal(1, createBuy("b", 1, 1))).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
+  void shouldGrantOnlyTheSimultaneousOrdersThatFit() {
+    venue.setGrossLimit(1000, 10);
+    List<Integer> shards = List.of(0, 1, 2);
+    shards.forEach(index -> venue.submitRequest(index, createBuy("a", 400, 1)));
+    venue.runCounts(2);
+
+    assertThat(shards.stream().map(index -> venue.submitRequest(index, createBuy("a", 400, 1))))
+        .containsExactly(NONE, NONE, CREDIT_LIMIT);
+  }
+
+  @Test
+  void shouldReleaseAReservationThatIsNotUsed() {
+    venue.setGrossLimit(1000, 10);
+    venue.submitRequest(0, createBuy("a", 900, 1));
+    venue.runCounts(3);
+    assertThat(venue.getCounter().describeFirm(1).gross()).isEqualTo(900);
+
+    venue.runCounts(20);
+
+    assertThat(venue.submitUntilFinal(1, createBuy("b", 1000, 1))).isEqualTo(NONE);
+  }
+
+  @Test
+  void shouldUseTheWholeLimitInOrdersThatKeepReachingTheCap() {
+    venue.setGrossLimit(1000, 70);
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(venue.submitUntilFinal(0, createBuy("b" + index, 50, 1))).isEqualTo(NONE);
+    }
+    assertThat(venue.submitUntilFinal(0, createBuy("last", 1, 1))).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
+  void shouldOffsetPurchasesBySalesOnAnotherShardButNotByOpenSells() {
+    venue.setLimits(FIRM, UNCHANGED, 1000, DEFAULT_CAP);
+    venue.submitRequest(1, createSell("s", 9, 100));
+    venue.submitRequest(1, createBuy("other", 4, 100).setFirm(2));
+    venue.runCounts(2);
+
+    assertThat(venue.submitUntilFinal(0, createBuy("a", 1401, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(venue.submitUntilFinal(0, createBuy("b", 1400, 1))).isEqualTo(NONE);
+    assertThat(venue.sumExposure(1)).isEqualTo(new FirmExposure(2300, 1000, 900, 0, 1000));
+  }
+
+  @Test
+  void shouldCountWhatAFirmTradedAndHoldsBeforeItsLimitIsSet() {
+    submitAll(createSell("o", 3, 100).setFirm(2), createBuy("a", 8, 100), createSell("b", 1, 200));
+    shard.restartFromSnapshot();
+
+    venue.setGrossLimit(1100, DEFAULT_CAP);
+
+    assertThat(venue.getCounter().describeFirm(1))
+        .isEqualTo(new FirmExposure(1000, 800, -100, 1100, 0));
+    assertThat(venue.submitRequest(1, createBuy("c", 101, 1))).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
+  void shouldLetAFirmOverALoweredLimitOnlyReduce() {
+    venue.setGrossLimit(1000, DEFAULT_CAP);
+    submitAll(createBuy("a", 9, 100));
+    venue.setGrossLimit(300, UNCHANGED);
+
+    assertThat(venue.submitRequest(1, createBuy("b", 1, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(
+            submitAll(
+                createReplace("a", createBuy("up", 9, 101)),
+                createReplace("a", createBuy("fewer", 8, 100)),
+                createReplace("fewer", createBuy("lower", 8, 90)),
+                createSell("fill", 1, 90).setFirm(2),
+                createBuy("new", 1, 1),
+                createMassCancel("all"),
+                createBuy("again", 210, 1)))
+        .containsExactly(CREDIT_LIMIT, NONE, NONE, NONE, CREDIT_LIMIT, NONE, NONE);
+  }
+
+  @Test
+  void shouldAcceptAnythingOnceTheLimitIsLifted() {
+    venue.setLimits(FirmSet.of(1, 2), 100, UNCHANGED, DEFAULT_CAP);
+    submitAll(createBuy("a", 100, 1));
+
+    venue.storeLimits(FIRM, 0, UNCHANGED, UNCHANGED);
+
+    assertThat(submitAll(createBuy("b", 1000, 1))).containsExactly(NONE);
+    assertThat(venue.sumExposure(1)).isEqualTo(FirmExposure.UNLIMITED);
+  }
+
+  @Test
+  void shouldValueMarketOrdersAndCrossingSellsAtTheirHighestFillPrice() {
+    venue.setGrossLimit(1000, DEFAULT_CAP);
+    submitAll(
+        createSell("o1", 5, 100).setFirm(2),
+        createSell("o2", 50, 200).setFirm(2),
+        createBuy("o3", 50, 90).setFirm(2));
+
+    assertThat(submitAll(createMarketBuy("a", 6), createSell("b", 12, 1), createMarketBuy("c", 5)))
+        .containsExactly(CREDIT_LIMIT, CREDIT_LIMIT, NONE);
+  }
+
+  @Test
+  void shouldValueAMarketBuyBeyondTheOwnOffersThatItCancels() {
+    venue.setLimits(FIRM, UNCHANGED, 1000, DEFAULT_CAP);
+    submitAll(createSell("own", 5, 100), createSell("o", 50, 300).setFirm(2));
+    OrderRequest buy =
+        createMarketBuy("a", 5).setSelfTradePrevention(SelfTradePrevention.CANCEL_RESTING);
+
+    assertThat(venue.submitUntilFinal(0, buy)).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
+  void shouldValueAuctionOrdersAtTheReferencePriceUntilTheUncross() {
+    venue.setGrossLimit(1000, DEFAULT_CAP);
+    shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
+
+    assertThat(
+            submitAll(
+                createSell("low", 11, 1),
+                createSell("s", 8, 50),
+                createMarketBuy("m", 2).setTimeInForce(TimeInForce.DAY),
+                createBuy("o", 3, 60).setFirm(2)))
+        .containsExactly(CREDIT_LIMIT, NONE, NONE, NONE);
+    shard.restartFromSnapshot();
+    assertThat(venue.sumExposure(1).gross()).isEqualTo(1000);
+    shard.applyCommand(new EndAuctions(List.of(shard.getStatus(0).auction().id())));
+
+    // It has bought 2 and sold 5 at 50, and still offers 3.
+    assertThat(venue.sumExposure(1)).isEqualTo(new FirmExposure(500, -150, 300, 1000, 0));
+  }
+
+  @Test
+  void shouldRejectAMarketOrderInAnAuctionWithoutAReferencePrice() {
+    venue.setGrossLimit(1000, DEFAULT_CAP);
+    shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, Prices.NONE));
+
+    assertThat(submitAll(createMarketBuy("m", 2).setTimeInForce(TimeInForce.DAY)))
+        .containsExactly(Reason.NO_REFERENCE_PRICE);
+  }
+
+  @Test
+  void shouldStartEachDayAtZeroAndIgnoreTheEarlierDayOfOtherShards() {
+    venue.setLimits(FIRM, UNCHANGED, 1000, 500);
+    venue.submitUntilFinal(1, createSell("s", 10, 100));
+    venue.submitRequest(1, createBuy("o", 10, 100).setFirm(2));
+    venue.runCounts(2);
+
+    shard.announceDays(1, 0, 1);
+
+    assertThat(venue.submitUntilFinal(0, createBuy("a", 1500, 1))).isEqualTo(CREDIT_PENDING);
+    venue.getShard(1).announceDays(1, 0, 1);
+    venue.getShard(2).announceDays(1, 0, 1);
+    venue.runCounts(2);
+    assertThat(venue.submitUntilFinal(0, createBuy("a", 1500, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(venue.submitUntilFinal(1, createSell("t", 10, 100))).isEqualTo(NONE);
+  }
+
+  @Test
+  void shouldLimitAFirmThatIsAddedLater() {
+    venue.setLimits(ClusterConfig.ALL_FIRMS, 100, UNCHANGED, DEFAULT_CAP);
+
+    shard.applyCommand(new ExtendListing(new Listing(TestShard.FIRM_COUNT + 1, List.of()), true));
+
+    assertThat(submitAll(createBuy("a", 101, 1).setFirm(TestShard.FIRM_COUNT + 1)))
+        .containsExactly(CREDIT_LIMIT);
+  }
+
+  @Test
+  void shouldBlockAFirmWhoseEarlierTradesWouldOverflowASum() {
+    long price = Limits.MAX_NOTIONAL / Limits.MAX_QUANTITY;
+    for (int index = 0; index < 1000; index++) {
+      submitAll(
+          createSell("s" + index, Limits.MAX_QUANTITY, price),
+          createBuy("b" + index, Limits.MAX_QUANTITY, price));
+    }
+
+    venue.setLimits(FIRM, UNCHANGED, 1000, DEFAULT_CAP);
+
+    assertThat(venue.getCounter().describeFirm(1).getNet()).isEqualTo(FirmExposure.SATURATED);
+    assertThat(submitAll(createBuy("a", 1, 1))).containsExactly(CREDIT_LIMIT);
+    assertThat(venue.submitRequest(1, createBuy("a", 1, 1))).isEqualTo(CREDIT_LIMIT);
+  }
+
+  private List<Reason> submitAll(OrderRequest... requests) {
+    return shard.submitRequests(List.of(requests)).stream().map(TestShard.Result::reason).toList();
+  }
+}
