@@ -4,6 +4,7 @@
 - [Audit](audit.md)
 - [The CPU time of a fill in settlement](cost-of-a-fill.md)
 - [How deltas reach the ledger, and how the window reopens](delta-collection.md)
+- [The feed of complete epochs](epoch-feed.md)
 - [The ledger's layout, and statements](ledger-layout.md)
 - [The ledger leader's pipeline](leader-pipeline.md)
 - [Where scaling stops](ledger-scaling.md)

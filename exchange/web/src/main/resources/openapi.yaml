@@ -195,6 +195,49 @@ paths:
         "429": { $ref: "#/components/responses/TooManyReads" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /v1/nets:
+    get:
+      operationId: readEpochs
+      summary: Read the next complete epochs, empty ones included
+      description: >
+        Returns consecutive settled epochs from `from_epoch` on, with the rows of the credential's firms, or of `firm` alone.
+        It returns none if `from_epoch` has not settled within `wait_ms`. Continue after the last epoch, on any gateway.
+      parameters:
+        - $ref: "#/components/parameters/firm"
+        - $ref: "#/components/parameters/from_epoch"
+        - name: history_id
+          in: query
+          description: That of the epochs read so far. Send it with every request but the first.
+          schema: { type: string }
+        - name: to_epoch
+          in: query
+          description: Inclusive. The response may end before it.
+          schema: { $ref: "#/components/schemas/Count" }
+        - name: wait_ms
+          in: query
+          schema: { type: integer, minimum: 0, maximum: 30000, default: 10000 }
+        - name: format
+          in: query
+          schema: { enum: [json, tsv], default: json }
+      responses:
+        "200":
+          description: The epochs.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Epochs" } }
+            text/tab-separated-values:
+              schema:
+                type: string
+                description: For each epoch, its rows as lines, and then a line with `#` and its JSON object without `rows`.
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: The cluster has another history ID, so the epochs read so far may have other content.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+        "410": { $ref: "#/components/responses/Archived" }
+        "429": { $ref: "#/components/responses/TooManyReads" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/instruments:
     get:
       operationId: listInstruments
@@ -525,6 +568,37 @@ components:
               opening: { $ref: "#/components/schemas/Decimal" }
               change: { $ref: "#/components/schemas/Decimal" }
               closing: { $ref: "#/components/schemas/Decimal" }
+
+    Epochs:
+      type: object
+      required: [history_id, next_epoch, settled_epoch, epochs]
+      properties:
+        history_id: { type: string }
+        next_epoch: { $ref: "#/components/schemas/Count" }
+        settled_epoch: { $ref: "#/components/schemas/Count" }
+        epochs:
+          type: array
+          items:
+            type: object
+            required: [history_id, day, epoch, end_of_day, rows, row_count, hash]
+            properties:
+              history_id: { type: string }
+              day: { type: integer, minimum: 1 }
+              epoch: { $ref: "#/components/schemas/Count" }
+              end_of_day: { type: boolean, description: Whether this is the last epoch of its day. }
+              rows:
+                type: array
+                items:
+                  type: object
+                  required: [firm, asset, change]
+                  properties:
+                    firm: { $ref: "#/components/schemas/Firm" }
+                    asset: { type: string, description: CASH or a symbol. }
+                    change: { $ref: "#/components/schemas/Decimal" }
+              row_count: { $ref: "#/components/schemas/Count" }
+              hash:
+                type: string
+                description: The hexadecimal SHA-256 of these rows, each as epoch, firm, asset and change, separated by tabs and ended by a line feed.
 
     Instruments:
       type: object

@@ -68,17 +68,7 @@ public final class Simulation {
   }
 
   private Outcome runPhases() {
-    run.traceEvent(cluster.getConfig().toString());
-    if (run.createChoices().drawPercent(50)) {
-      cluster.getNodes().forEach(SimulatedNode::enableLoadBalancing);
-    }
-    MixedReleases releases =
-        run.createChoices().drawPercent(MIXED_RELEASES_PERCENT)
-            ? new MixedReleases(run, cluster)
-            : null;
-    cluster.getNodes().forEach(SimulatedNode::restartProcess);
-    waitUntil(
-        "a new cluster starts", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    MixedReleases releases = startNodes();
     workload.startWithAdditionRacers();
     SimulatedOperator operator = new SimulatedOperator(run, cluster);
     operator.start();
@@ -91,6 +81,7 @@ public final class Simulation {
     mover.start();
     int finalFirmCount = cluster.getConfig().firmCount() + SimulatedOperator.ADDED_SYMBOLS.size();
     var reference = new Subscription(FirmSet.ofRange(1, finalFirmCount), ReportTopic.ALL_MASK);
+    FeedReader feed = new FeedReader(run, cluster, reference.firms());
     // Once days are archived, only a reader that was there from the start has everything.
     Trader earlyProber =
         run.createChoices().drawPercent(BACK_OFFICE_PERCENT) ? addProber(reference) : null;
@@ -120,6 +111,8 @@ public final class Simulation {
         () -> cluster.getNodes().stream().allMatch(node -> node.hasPassedEpoch(lastEpoch)));
 
     HistoryChecker.checkHistory(run.history(), reference, lastEpoch);
+    waitUntil("the feed reaches epoch " + lastEpoch, () -> feed.hasReceivedEpoch(lastEpoch));
+    feed.checkEpochs(reference.nets(), calendar, lastEpoch);
     waitUntil(
         "the orders of every closed cancel-on-disconnect session are cancelled",
         () -> ControlChecker.areMonitoredOrdersEnded(run.history(), reference.reports()));
@@ -144,6 +137,22 @@ public final class Simulation {
         runAudit();
       }
     }
+  }
+
+  /** Returns null unless the nodes start with an earlier release. */
+  private @Nullable MixedReleases startNodes() {
+    run.traceEvent(cluster.getConfig().toString());
+    if (run.createChoices().drawPercent(50)) {
+      cluster.getNodes().forEach(SimulatedNode::enableLoadBalancing);
+    }
+    MixedReleases releases =
+        run.createChoices().drawPercent(MIXED_RELEASES_PERCENT)
+            ? new MixedReleases(run, cluster)
+            : null;
+    cluster.getNodes().forEach(SimulatedNode::restartProcess);
+    waitUntil(
+        "a new cluster starts", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isUp));
+    return releases;
   }
 
   private void recoverNodes(@Nullable MixedReleases releases) {

@@ -85,7 +85,13 @@ final class MarketDataBenchmark implements SessionListener {
         bookSequences[event.getInstrumentId()] = event.getSequence();
       }
       case SNAPSHOT_LEVEL -> recordProbes(event);
-      case SNAPSHOT_END, STATE, INDICATION_BUY, INDICATION_SELL, OPENING_PRICE, CLOSING_PRICE -> {}
+      case SNAPSHOT_END,
+          STATE,
+          INDICATION_BUY,
+          INDICATION_SELL,
+          OPENING_PRICE,
+          CLOSING_PRICE,
+          BUST -> {}
     }
   }
 

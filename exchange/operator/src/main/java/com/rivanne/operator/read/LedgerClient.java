@@ -101,12 +101,7 @@ public final class LedgerClient implements LedgerReader {
    */
   public CompletableFuture<Void> updateCredentials(
       CredentialsCopy copy, @Nullable CredentialChange change) {
-    return sendRequest(
-            copy.createRequest(REQUEST_ID, change),
-            CredentialsResponse.class,
-            CredentialsResponse::confirmed,
-            "not the leader")
-        .thenAccept(copy::applyResponse);
+    return requestCredentials(copy, change).thenAccept(_ -> {});
   }
 
   /**
@@ -129,6 +124,13 @@ public final class LedgerClient implements LedgerReader {
             CredentialsResponse::confirmed,
             "not the leader")
         .thenApply(CredentialsResponse::access);
+  }
+
+  /**
+   * Reads the state linearizably. {@code copy} keeps a repeated read from resending credentials.
+   */
+  public CompletableFuture<ClientAccess> readAccess(CredentialsCopy copy) {
+    return requestCredentials(copy, null).thenApply(CredentialsResponse::access);
   }
 
   @Override
@@ -155,6 +157,20 @@ public final class LedgerClient implements LedgerReader {
         NetsPage.class,
         page -> page.next().compareTo(from) > 0,
         "the replica has not caught up with " + from);
+  }
+
+  private CompletableFuture<CredentialsResponse> requestCredentials(
+      CredentialsCopy copy, @Nullable CredentialChange change) {
+    return sendRequest(
+            copy.createRequest(REQUEST_ID, change),
+            CredentialsResponse.class,
+            CredentialsResponse::confirmed,
+            "not the leader")
+        .thenApply(
+            response -> {
+              copy.applyResponse(response);
+              return response;
+            });
   }
 
   private CompletableFuture<CalendarResponse> requestCalendar(@Nullable DayCommand command) {

@@ -8,6 +8,7 @@ import com.rivanne.gateway.context.Authenticator;
 import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.feed.HistoryChangedException;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Endpoint;
@@ -71,6 +72,13 @@ public final class ApiServer {
     addOperation("GET", "/v1/orders/live", new LiveOrderRoute()::listOrders);
     addOperation("GET", "/v1/fills", history::readFills);
     addOperation("GET", "/v1/statement", history::readStatement);
+    NetsRoute nets = new NetsRoute(peers, authenticator);
+    addOperation(
+        "GET",
+        "/v1/nets",
+        (caller, fields) ->
+            nets.readEpochs(
+                caller, fields, loops.getEventLoops().get(loops.getCurrentLoopIndex())));
     InstrumentRoute instruments = new InstrumentRoute(peers);
     addOperation("GET", "/v1/instruments", instruments::listInstruments);
     addOperation("GET", "/v1/schedule", instruments::describeSchedule);
@@ -193,6 +201,9 @@ public final class ApiServer {
 
   static Throwable translateFailure(Throwable failure) {
     Throwable cause = failure.getCause();
+    if (cause instanceof HistoryChangedException) {
+      return new WebException(HttpResponseStatus.CONFLICT, String.valueOf(cause.getMessage()));
+    }
     if (cause instanceof OperatorException || cause instanceof ClientException) {
       return new WebException(
           isCausedByArchive(cause)

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One firm's fills and statements. No response names a counterparty. Thread-safe. */
 final class HistoryRoutes {
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_EPOCH = 1L << 53;
 
   private final ClusterHistory history;
@@ -196,15 +196,23 @@ final class HistoryRoutes {
   }
 
   private static EpochRange parseRange(Fields fields, EpochRange defaults) {
-    long firstEpoch = Math.max(1, getEpoch(fields, "from_epoch", defaults.firstEpoch()));
+    long firstEpoch = parseFirstEpoch(fields, defaults.firstEpoch());
     long lastEpoch = getEpoch(fields, "to_epoch", defaults.lastEpoch());
-    if (fields.hasField("to_epoch") && lastEpoch < firstEpoch) {
-      throw fields.createError("to_epoch", lastEpoch + " is below the first epoch, " + firstEpoch);
-    }
+    checkRange(fields, firstEpoch, lastEpoch);
     return new EpochRange(firstEpoch, lastEpoch);
   }
 
-  private static long getEpoch(Fields fields, String name, long defaultEpoch) {
+  static long parseFirstEpoch(Fields fields, long defaultEpoch) {
+    return Math.max(1, getEpoch(fields, "from_epoch", defaultEpoch));
+  }
+
+  static void checkRange(Fields fields, long firstEpoch, long lastEpoch) {
+    if (fields.hasField("to_epoch") && lastEpoch < firstEpoch) {
+      throw fields.createError("to_epoch", lastEpoch + " is below the first epoch, " + firstEpoch);
+    }
+  }
+
+  static long getEpoch(Fields fields, String name, long defaultEpoch) {
     return fields.hasField(name) ? fields.getLong(name, 0, MAX_EPOCH) : defaultEpoch;
   }
 

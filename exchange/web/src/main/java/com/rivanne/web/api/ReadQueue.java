@@ -38,7 +38,7 @@ final class ReadQueue {
         || (readCount > 0 && waitingReads.size() >= MAX_WAITING_READS)) {
       throw new WebException(
           HttpResponseStatus.TOO_MANY_REQUESTS,
-          "too many reads of orders, fills or statements are in progress; the limits are "
+          "too many reads of orders, fills, nets or statements are in progress; the limits are "
               + MAX_READS_PER_CREDENTIAL
               + " for a credential and "
               + MAX_WAITING_READS

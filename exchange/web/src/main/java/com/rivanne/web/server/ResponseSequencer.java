@@ -2,12 +2,14 @@ package com.rivanne.web.server;
 
 import com.rivanne.gateway.limits.SharedPool;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -106,8 +108,7 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
       // The client closes, or the idle timeout does. Closing with unread input would reset the
       // connection, and the client could lose the response.
       case Exchange.Refused refused ->
-          context
-              .writeAndFlush(encodeResponse(refused.response(), HttpVersion.HTTP_1_1, false))
+          writeResponse(context, refused.response(), HttpVersion.HTTP_1_1, false)
               .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       case Exchange.Accepted accepted -> {
         CompletableFuture<WebResponse> result =
@@ -127,32 +128,33 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
    */
   private WebResponse reserveResponse(Exchange.Accepted exchange, WebResponse result) {
     WebResponse response = result;
-    if (result.body().length > MAX_SMALL_RESPONSE_BYTES
+    if (result.getRetainedBytes() > MAX_SMALL_RESPONSE_BYTES
         && !exchange.request().method().equals("POST")) {
-      if (responseBuffers.tryAcquire(exchange.owner(), result.body().length)) {
+      if (responseBuffers.tryAcquire(exchange.owner(), result.getRetainedBytes())) {
         return result;
       }
       response = BUFFERS_FULL;
     }
-    responseBuffers.addAmount(exchange.owner(), response.body().length);
+    responseBuffers.addAmount(exchange.owner(), response.getRetainedBytes());
     return response;
   }
 
   private void sendResponse(
       ChannelHandlerContext context, Exchange.Accepted exchange, WebResponse result) {
     WebResponse response = reserveResponse(exchange, result);
-    int bodyBytes = response.body().length;
+    int bodyBytes = response.getRetainedBytes();
+    // HTTP/1.0 has no chunks, so the end of the connection ends a stream.
+    boolean keepAlive =
+        exchange.keepAlive()
+            && (response.stream() == null || !exchange.version().equals(HttpVersion.HTTP_1_0));
     idleSinceNs = System.nanoTime();
     exchange.bufferRelease().run();
-    context
-        .writeAndFlush(encodeResponse(response, exchange.version(), exchange.keepAlive()))
+    writeResponse(context, response, exchange.version(), keepAlive)
         .addListener(
             write -> {
               responseBuffers.addAmount(exchange.owner(), -bodyBytes);
               exchanges.removeFirst();
-              if (!write.isSuccess()
-                  || !exchange.keepAlive()
-                  || (inputClosed && exchanges.isEmpty())) {
+              if (!write.isSuccess() || !keepAlive || (inputClosed && exchanges.isEmpty())) {
                 var _ = context.close();
               } else if (!exchanges.isEmpty()) {
                 answerFirstExchange(context);
@@ -160,21 +162,37 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
             });
   }
 
-  private static FullHttpResponse encodeResponse(
-      WebResponse response, HttpVersion requestVersion, boolean keepAlive) {
-    var encoded =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, response.status(), Unpooled.wrappedBuffer(response.body()));
-    HttpHeaders headers =
-        encoded
-            .headers()
-            .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-            .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
-            .set(HttpHeaderNames.DATE, Date.from(Instant.now()))
-            .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-            .set("x-content-type-options", "nosniff");
+  private static ChannelFuture writeResponse(
+      ChannelHandlerContext context,
+      WebResponse response,
+      HttpVersion requestVersion,
+      boolean keepAlive) {
+    BodyStream stream = response.stream();
+    if (stream == null) {
+      var encoded =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1, response.status(), Unpooled.wrappedBuffer(response.body()));
+      HttpUtil.setContentLength(encoded, response.body().length);
+      setHeaders(encoded.headers(), response, requestVersion, keepAlive);
+      return context.writeAndFlush(encoded);
+    }
+    var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, response.status());
+    HttpUtil.setTransferEncodingChunked(head, !requestVersion.equals(HttpVersion.HTTP_1_0));
+    setHeaders(head.headers(), response, requestVersion, keepAlive);
+    var _ = context.write(head);
+    ChannelPromise result = context.newPromise();
+    context.executor().execute(new ChunkedSender(context, stream, result)::sendPiece);
+    return result;
+  }
+
+  private static void setHeaders(
+      HttpHeaders headers, WebResponse response, HttpVersion requestVersion, boolean keepAlive) {
+    headers
+        .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+        .set(HttpHeaderNames.DATE, Date.from(Instant.now()))
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .set("x-content-type-options", "nosniff");
     response.headers().forEach(headers::set);
     HttpUtil.setKeepAlive(headers, requestVersion, keepAlive);
-    return encoded;
   }
 }

@@ -7,14 +7,32 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A complete HTTP response. */
+/**
+ * An HTTP response.
+ *
+ * @param stream if present, produces the content in place of the empty {@code body}
+ */
 public record WebResponse(
-    HttpResponseStatus status, String contentType, byte[] body, Map<String, String> headers) {
+    HttpResponseStatus status,
+    String contentType,
+    byte[] body,
+    Map<String, String> headers,
+    @Nullable BodyStream stream) {
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   private record ErrorBody(String error) {}
+
+  public WebResponse(
+      HttpResponseStatus status, String contentType, byte[] body, Map<String, String> headers) {
+    this(status, contentType, body, headers, null);
+  }
+
+  public static WebResponse ofStream(String contentType, BodyStream stream) {
+    return new WebResponse(HttpResponseStatus.OK, contentType, new byte[0], Map.of(), stream);
+  }
 
   public static WebResponse ofContent(String contentType, byte[] body) {
     return new WebResponse(HttpResponseStatus.OK, contentType, body, Map.of());
@@ -41,6 +59,11 @@ public record WebResponse(
   }
 
   public WebResponse withHeaders(Map<String, String> newHeaders) {
-    return new WebResponse(status, contentType, body, newHeaders);
+    return new WebResponse(status, contentType, body, newHeaders, stream);
+  }
+
+  /** Returns the memory that the response holds until it is sent. */
+  int getRetainedBytes() {
+    return stream == null ? body.length : stream.getRetainedBytes();
   }
 }
