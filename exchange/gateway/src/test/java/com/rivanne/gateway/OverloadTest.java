@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,31 +27,38 @@ class OverloadTest {
   private static final int NEIGHBOR_ID = 2;
   private static final int SESSION_COUNT = 20;
   private static final int MAX_SESSION_REQUESTS = 512;
-  private static final GatewayLimits LIMITS =
-      new GatewayLimits(
-          64,
-          32,
-          1 << 20,
-          1 << 20,
-          MAX_SESSION_REQUESTS,
-          64,
-          1 << 20,
-          1 << 24,
-          512,
-          4,
-          new CredentialLimits(128, 8, 2, 100_000, 50, 500_000));
 
-  private final GatewayFixture fixture =
-      new GatewayFixture(1, 1, LIMITS, List.of(new InstrumentConfig(NEIGHBOR_ID, "C", 100, 0)));
-  private final FakeMatchingNode leader = fixture.matchingNodes.get(0);
-  private final List<TestClient> clients =
-      IntStream.range(0, SESSION_COUNT).mapToObj(_ -> fixture.logOn("bureau")).toList();
+  private GatewayFixture fixture;
+  private FakeMatchingNode leader;
+  private List<TestClient> clients;
   private int sentCount;
   private int answerCredit;
   private int roundTripSteps;
   private boolean retriesInOrder;
 
-  OverloadTest() {
+  @BeforeEach
+  void startDefaultGateway() {
+    startGateway(MAX_SESSION_REQUESTS, 8);
+  }
+
+  private void startGateway(int maxSessionRequests, int requestWindow) {
+    GatewayLimits limits =
+        new GatewayLimits(
+            64,
+            32,
+            1 << 20,
+            1 << 20,
+            maxSessionRequests,
+            64,
+            1 << 20,
+            1 << 24,
+            512,
+            4,
+            new CredentialLimits(128, requestWindow, 2, 100_000, 50, 500_000));
+    fixture =
+        new GatewayFixture(1, 1, limits, List.of(new InstrumentConfig(NEIGHBOR_ID, "C", 100, 0)));
+    leader = fixture.matchingNodes.get(0);
+    clients = IntStream.range(0, SESSION_COUNT).mapToObj(_ -> fixture.logOn("bureau")).toList();
     fixture.simulator.getNetwork().setSocketBufferBytes(1 << 20);
     leader.withheldResults = new ArrayList<>();
   }
@@ -127,19 +135,20 @@ class OverloadTest {
   }
 
   @Test
-  void shouldLetOtherCredentialsPassTheRequestsThatItHolds() {
+  void shouldServeOtherCredentialsWithin50MsWhileItHoldsRequests() {
+    // A backlog leaves in whole batches. The flooding credential's window takes 160 ms.
+    int capacity = 2 * RequestBatch.MAX_REQUEST_COUNT;
+    startGateway(4096, 64);
     retriesInOrder = true;
     TestClient neighbor = fixture.logOn("firm-2");
-    for (int number = 1; number <= 4 * STEPS_PER_SECOND; number++) {
+    for (int number = 1; number <= 5 * STEPS_PER_SECOND / 2; number++) {
       neighbor.sendOrder(2, NEIGHBOR_ID, number);
-      runSteps(1, 2 * CAPACITY, CAPACITY);
-      if (number > 3 * STEPS_PER_SECOND) {
-        // The backlog leaves in whole batches. Its credential's window holds four.
-        assertThat(number - neighbor.results.size())
-            .isLessThanOrEqualTo(2 * RequestBatch.MAX_REQUEST_COUNT / CAPACITY);
+      runSteps(1, 3 * capacity / 2, capacity);
+      if (number > 2 * STEPS_PER_SECOND) {
+        assertThat(number - neighbor.results.size()).isLessThanOrEqualTo(5);
       }
     }
-    runSteps(9 * STEPS_PER_SECOND / 2, 0, CAPACITY);
+    runSteps(3 * STEPS_PER_SECOND / 2, 0, capacity);
 
     assertThat(neighbor.getReasons()).containsOnly(Reason.NONE);
     assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
