@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,7 @@ public final class BlockLog implements AutoCloseable {
 
   /** Appends a block, which is durable after the next {@link #syncFiles}. */
   public void appendBlock(long key, byte[] source, int offset, int length) {
-    appendToFile(key, source, offset, new int[] {length});
+    appendToFile(new long[] {key}, source, offset, new int[] {length});
   }
 
   /**
@@ -115,12 +116,18 @@ public final class BlockLog implements AutoCloseable {
 
   /** As {@link #appendBlocks}, for the remaining bytes of each buffer, which it does not retain. */
   public void appendBuffers(long firstKey, List<ByteBuffer> payloads, boolean startsFile) {
+    appendBuffers(
+        LongStream.range(firstKey, firstKey + payloads.size()).toArray(), payloads, startsFile);
+  }
+
+  /** As {@link #appendBuffers(long, List, boolean)}, with a key for each payload. */
+  public void appendBuffers(long[] keys, List<ByteBuffer> payloads, boolean startsFile) {
     int[] lengths = payloads.stream().mapToInt(ByteBuffer::remaining).toArray();
     int start = 0;
     if (startsFile) {
       byte[] payload = new byte[lengths[start]];
       payloads.get(start++).get(payload);
-      appendBlockToNewFile(firstKey, payload);
+      appendBlockToNewFile(keys[0], payload);
     }
     while (start < lengths.length) {
       long fileRoom = maxFileBytes - getAppendPosition();
@@ -135,7 +142,11 @@ public final class BlockLog implements AutoCloseable {
         int offset = bytes.reserveBytes(lengths[index]);
         payloads.get(index).get(bytes.getArray(), offset, lengths[index]);
       }
-      appendToFile(firstKey + start, bytes.getArray(), 0, Arrays.copyOfRange(lengths, start, end));
+      appendToFile(
+          Arrays.copyOfRange(keys, start, end),
+          bytes.getArray(),
+          0,
+          Arrays.copyOfRange(lengths, start, end));
       start = end;
     }
   }
@@ -219,11 +230,15 @@ public final class BlockLog implements AutoCloseable {
   }
 
   /** Appends adjacent payloads of {@code source}, which all belong to one file. */
-  private void appendToFile(long firstKey, byte[] source, int offset, int[] lengths) {
-    if (firstKey <= lastKey) {
-      throw new IllegalArgumentException("key " + firstKey + " must exceed last key " + lastKey);
+  private void appendToFile(long[] keys, byte[] source, int offset, int[] lengths) {
+    long previousKey = lastKey;
+    for (long key : keys) {
+      if (key <= previousKey) {
+        throw new IllegalArgumentException("key " + key + " must exceed last key " + previousKey);
+      }
+      previousKey = key;
     }
-    UnsyncedFiles files = openFilesForAppend(firstKey);
+    UnsyncedFiles files = openFilesForAppend(keys[0]);
     BlockSegment segment = getLastSegment();
     long indexPosition = segment.getIndexLength();
     ByteWriter entries = new ByteWriter(lengths.length * BlockSegment.INDEX_ENTRY_BYTES);
@@ -231,7 +246,7 @@ public final class BlockLog implements AutoCloseable {
     for (int index = 0; index < lengths.length; index++) {
       int checksum = Checksums.computeChecksum(source, offset + byteCount, lengths[index]);
       int position = Math.toIntExact(segment.dataLength());
-      var entry = new IndexEntry(firstKey + index, position, lengths[index], checksum);
+      var entry = new IndexEntry(keys[index], position, lengths[index], checksum);
       entry.writeTo(entries);
       segment = segment.withLastEntry(segment.blockCount(), entry);
       byteCount += lengths[index];

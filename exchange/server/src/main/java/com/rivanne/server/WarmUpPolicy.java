@@ -54,9 +54,9 @@ final class WarmUpPolicy {
         deployment.config().getShardCount() >= MIN_SHARD_COUNT
             && cpuCount >= MIN_CPUS_PER_HOST + MIN_CPUS_PER_NODE * nodeCount;
     long reservedDiskBytes = (long) deployment.storage().minFreeDiskMib() << 20;
-    return node.role() != Role.LEDGER
-        && Boolean.parseBoolean(System.getProperty(ENABLED_PROPERTY, String.valueOf(isLarge)))
-        && freeDiskBytes >= reservedDiskBytes + MIN_FREE_DISK_BYTES_PER_NODE * nodeCount;
+    return Boolean.parseBoolean(System.getProperty(ENABLED_PROPERTY, String.valueOf(isLarge)))
+        && freeDiskBytes
+            >= reservedDiskBytes + MIN_FREE_DISK_BYTES_PER_NODE * Math.max(1, nodeCount);
   }
 
   /** Returns the nodes whose reports {@link #updateState} takes, this one first. */

@@ -20,14 +20,14 @@ class WarmUpPolicyTest {
   private static final long GIB = 1L << 30;
 
   @Test
-  void shouldWarmUpOnlyTheOrderPathOfALargeClusterWithSpareResources() {
+  void shouldWarmUpOnlyALargeClusterWithSpareResources() {
     WarmUpPolicy policy = createPolicy(64, "matching-1");
 
     assertThat(policy.shouldWarmUp(32, 10 * GIB)).isTrue();
     assertThat(policy.shouldWarmUp(16, 10 * GIB)).isFalse();
     assertThat(policy.shouldWarmUp(32, 5 * GIB)).isFalse();
     assertThat(createPolicy(64, "gateway-1").shouldWarmUp(32, 10 * GIB)).isTrue();
-    assertThat(createPolicy(64, "ledger-1").shouldWarmUp(32, 10 * GIB)).isFalse();
+    assertThat(createPolicy(64, "ledger-1").shouldWarmUp(32, 10 * GIB)).isTrue();
     assertThat(createPolicy(8, "matching-1").shouldWarmUp(32, 10 * GIB)).isFalse();
   }
 

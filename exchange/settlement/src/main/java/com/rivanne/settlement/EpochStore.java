@@ -12,10 +12,13 @@ import com.rivanne.storage.BlockLog;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.RetainedFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,6 +45,8 @@ public final class EpochStore {
   private final WriteScheduler writeScheduler;
   private final NavigableMap<NetsPosition, StoredSlice> cachedSlicesByEnd = new TreeMap<>();
   private final ByteWriter openBlock = new ByteWriter();
+  // Empty between calls.
+  private final SequencedMap<Long, ByteBuffer> completeBlocksByKey = new LinkedHashMap<>();
   // The end of the slice before the open block, or before the first cached slice.
   private NetsPosition openBlockStart = NetsPosition.atStartOf(0);
   private NetsPosition cacheStart = openBlockStart;
@@ -81,12 +86,14 @@ public final class EpochStore {
     appendSlice(
         new StoredSlice(new EpochSlice(epoch.epoch(), chunks.getLast(), epoch.summary()), 0),
         storedChunks.getLast());
+    submitCompleteBlocks();
   }
 
   /** Makes the epochs after {@code closeEpoch} start a file, so that a day can be dropped whole. */
   void endDay(long closeEpoch) {
     if (openBlock.getLength() > 1) {
-      submitOpenBlock(cachedSlicesByEnd.lastKey());
+      completeOpenBlock(cachedSlicesByEnd.lastKey());
+      submitCompleteBlocks();
     }
     openBlockStart = NetsPosition.atStartOf(closeEpoch + 1);
     openBlockStartsDay = true;
@@ -166,6 +173,7 @@ public final class EpochStore {
     writtenEnd = submittedEnd;
     decodeBlock(reader.readByteArray())
         .forEach(stored -> appendSlice(stored, stored.slice().rows()));
+    submitCompleteBlocks();
   }
 
   /** Closes the files. Call on a worker once no write is queued. */
@@ -179,26 +187,35 @@ public final class EpochStore {
     cachedBytes += slice.estimateHeapBytes();
     slice.withRows(storedRows).writeTo(openBlock);
     if (openBlock.getLength() >= config.blockBytes()) {
-      submitOpenBlock(end);
+      completeOpenBlock(end);
     }
   }
 
-  private void submitOpenBlock(NetsPosition end) {
-    boolean startsDay = openBlockStartsDay;
-    openBlockStartsDay = false;
-    submittedEnd = end;
-    long key = toBlockKey(openBlockStart);
-    byte[] block = openBlock.toByteArray();
+  private void completeOpenBlock(NetsPosition end) {
+    completeBlocksByKey.put(toBlockKey(openBlockStart), ByteBuffer.wrap(openBlock.toByteArray()));
     openBlock.clear();
     openBlock.writeByte(BLOCK_VERSION);
     openBlockStart = end;
-    unwrittenBytes += block.length;
+    submittedEnd = end;
+  }
+
+  /** One task writes all blocks of an epoch, which saves most system calls and wake-ups. */
+  private void submitCompleteBlocks() {
+    if (completeBlocksByKey.isEmpty()) {
+      return;
+    }
+    boolean startsDay = openBlockStartsDay;
+    openBlockStartsDay = false;
+    NetsPosition end = submittedEnd;
+    long[] keys = completeBlocksByKey.keySet().stream().mapToLong(Long::longValue).toArray();
+    List<ByteBuffer> payloads = List.copyOf(completeBlocksByKey.values());
+    completeBlocksByKey.clear();
+    long byteCount = payloads.stream().mapToLong(ByteBuffer::remaining).sum();
+    unwrittenBytes += byteCount;
     writeScheduler.submitWrite(
-        startsDay
-            ? () -> blocks.appendBlockToNewFile(key, block)
-            : () -> blocks.appendBlock(key, block),
+        () -> blocks.appendBuffers(keys, payloads, startsDay),
         () -> {
-          unwrittenBytes -= block.length;
+          unwrittenBytes -= byteCount;
           writtenEnd = end;
           evictSlices();
         });

@@ -178,14 +178,7 @@ final class SettlementLink implements ConnectionHandler {
       }
       case CutRefusal refusal -> listener.onCutRefusal(refusal.minLedgerTerm());
       case ShardDeparture departure -> historiesByShard.remove(departure.shard());
-      case DeltaPart part -> {
-        deltaOverdue = false;
-        partialRows.writeBytes(part.bytes());
-        if (part.last()) {
-          listener.onDeltaRows(this, part.shard(), part.epoch(), partialRows.toByteArray());
-          partialRows.clear();
-        }
-      }
+      case DeltaPart part -> addDeltaPart(part, listener);
       case ExposurePart part -> {
         partialReport.writeBytes(part.bytes());
         if (part.last()) {
@@ -201,6 +194,19 @@ final class SettlementLink implements ConnectionHandler {
   @Override
   public void onClose(Connection closed, String reason) {
     clearConnectionState();
+  }
+
+  private void addDeltaPart(DeltaPart part, Listener leader) {
+    deltaOverdue = false;
+    boolean isWhole = part.last() && partialRows.isEmpty();
+    if (!isWhole) {
+      partialRows.writeBytes(part.bytes());
+    }
+    if (part.last()) {
+      byte[] rows = isWhole ? part.bytes() : partialRows.toByteArray();
+      partialRows.clear();
+      leader.onDeltaRows(this, part.shard(), part.epoch(), rows);
+    }
   }
 
   private void recordStatus(LoopStatus loopStatus) {
