@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * suspended, and the loop serves its other shards. Owned by the shard's event loop.
  */
 final class Uncrosser {
-  // A unit of work is one visit of an order. A step takes about half a millisecond.
-  private static final int WORK_PER_STEP = 8_192;
+  // A unit of work is one visit of an order. A step takes about 0.2 ms, and every replica of a
+  // loop may take one in the same iteration.
+  private static final int WORK_PER_STEP = 2_048;
   private static final int WORK_PER_CANCELLATION = 4;
   private static final int WORK_PER_FILL = 8;
   private static final int WORK_PER_PRICE = 256;
@@ -113,14 +114,19 @@ final class Uncrosser {
         }
         return false;
       }
-      for (; remainingVolume > 0 && remainingWork > 0; remainingWork -= WORK_PER_FILL) {
-        remainingVolume -= book.matchBestOrders(result.getPrice(), effects);
-      }
+      matchOrders(result.getPrice());
       if (remainingVolume > 0 || !remainderScan.runStep()) {
         return false;
       }
       finishAuction(result.getPrice());
       return true;
+    }
+
+    /** Is compiled by itself, so that a rare branch of {@link #runStep} does not discard it. */
+    private void matchOrders(long price) {
+      for (; remainingVolume > 0 && remainingWork > 0; remainingWork -= WORK_PER_FILL) {
+        remainingVolume -= book.matchBestOrders(price, effects);
+      }
     }
 
     /** A limit buy bounds the value of its fills. A market buy that is too large takes no part. */
