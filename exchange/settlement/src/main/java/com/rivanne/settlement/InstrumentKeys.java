@@ -3,41 +3,56 @@ package com.rivanne.settlement;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.codec.Varints;
 
-/** The instrument of each key of {@link PackedRows}, with its varint. Immutable. */
+/**
+ * The instrument of each key of {@link PackedRows}. Once enough positions have been unpacked to pay
+ * for it, a table also holds its varint. Not thread-safe.
+ */
 final class InstrumentKeys {
   private static final int ID_SHIFT = Integer.SIZE;
   // Covers the 65,536 IDs, rounded up to a multiple of any shard count.
   private static final int MAX_KEY_COUNT = 1 << 17;
+  // A position without the table costs about as much as this many entries.
+  private static final int ENTRIES_PER_POSITION = 8;
+  private static final long[] NO_ENTRIES = {};
 
-  // The chunks of a cluster nearly always have the same keys.
-  private static volatile InstrumentKeys latest = new InstrumentKeys(1, 1);
+  private int shardCount;
+  private int slotCount;
+  private long positionCount;
+  private long[] entries = NO_ENTRIES;
 
-  private final int shardCount;
-  private final long[] entries;
-
-  private InstrumentKeys(int shardCount, int slotCount) {
-    this.shardCount = shardCount;
-    entries = new long[shardCount * slotCount];
-    for (int key = 0; key < entries.length; key++) {
-      long id = (long) key % slotCount * shardCount + key / slotCount;
-      int byteCount = Varints.getByteCount(id);
-      entries[key] =
-          id << ID_SHIFT | Varints.encodeWord(id, byteCount) << Byte.SIZE | 8L * byteCount;
-    }
-  }
-
-  /** Returns an entry for each key, which the caller must not change. */
-  static long[] getEntries(int shardCount, int slotCount) {
-    int keyCount = shardCount * slotCount;
+  /** Keeps the table if the counts are those of the previous chunk. */
+  void setCounts(int newShardCount, int newSlotCount) {
+    int keyCount = newShardCount * newSlotCount;
     if (keyCount > MAX_KEY_COUNT) {
       throw new MalformedDataException(keyCount + " keys exceed " + MAX_KEY_COUNT);
     }
-    InstrumentKeys keys = latest;
-    if (keys.shardCount != shardCount || keys.entries.length != keyCount) {
-      keys = new InstrumentKeys(shardCount, slotCount);
-      latest = keys;
+    if (newShardCount != shardCount || newSlotCount != slotCount) {
+      shardCount = newShardCount;
+      slotCount = newSlotCount;
+      positionCount = 0;
+      entries = NO_ENTRIES;
     }
-    return keys.entries;
+  }
+
+  int getKeyCount() {
+    return shardCount * slotCount;
+  }
+
+  int computeInstrumentId(int key) {
+    return key % slotCount * shardCount + key / slotCount;
+  }
+
+  /** Announces {@code count} positions, for which it may build the table. */
+  void expectPositions(int count) {
+    positionCount += count;
+    if (entries.length == 0 && positionCount * ENTRIES_PER_POSITION >= getKeyCount()) {
+      buildEntries();
+    }
+  }
+
+  /** Returns an entry for each key, or none. */
+  long[] getEntries() {
+    return entries;
   }
 
   static int getInstrumentId(long entry) {
@@ -52,5 +67,15 @@ final class InstrumentKeys {
 
   static int getVarintBytes(long entry) {
     return ((int) entry & 0xFF) / Byte.SIZE;
+  }
+
+  private void buildEntries() {
+    entries = new long[getKeyCount()];
+    for (int key = 0; key < entries.length; key++) {
+      long id = computeInstrumentId(key);
+      int byteCount = Varints.getByteCount(id);
+      long varintBits = (long) byteCount * Byte.SIZE;
+      entries[key] = id << ID_SHIFT | Varints.encodeWord(id, byteCount) << Byte.SIZE | varintBits;
+    }
   }
 }

@@ -41,7 +41,7 @@ public final class PackedRows {
 
   private final GolombReader codes;
   private final byte[] chunk;
-  private final long[] keyEntries;
+  private final InstrumentKeys keys;
   private final int[] cashOrders = new int[CLASS_COUNT];
   private final int[] keyOrders = new int[CLASS_COUNT];
   private final int[] changeOrders = new int[CLASS_COUNT];
@@ -49,14 +49,15 @@ public final class PackedRows {
   // That of the current group's latest position.
   private int key;
 
-  private PackedRows(byte[] chunk, ByteWriter rows) {
+  private PackedRows(byte[] chunk, ByteWriter rows, InstrumentKeys keys) {
+    this.keys = keys;
     this.chunk = chunk;
     this.rows = rows;
     codes = new GolombReader(chunk);
     codes.readBits(Byte.SIZE);
     int shardCount = 1 + codes.readCodeBelow(HEADER_ORDER, MAX_SHARD_COUNT);
     int slotCount = 1 + codes.readCodeBelow(HEADER_ORDER, MAX_COUNT);
-    keyEntries = InstrumentKeys.getEntries(shardCount, slotCount);
+    keys.setCounts(shardCount, slotCount);
     int classCount = codes.readCodeBelow(HEADER_ORDER, CLASS_COUNT + 1);
     for (int sizeClass = 0; sizeClass < classCount; sizeClass++) {
       cashOrders[sizeClass] = readOrder();
@@ -76,16 +77,19 @@ public final class PackedRows {
       return chunk;
     }
     ByteWriter rows = new ByteWriter(firstFirm == lastFirm ? 0 : 2 * chunk.length);
-    return new PackedRows(chunk, rows).unpackGroups(firstFirm, lastFirm, new RowSums());
+    return new PackedRows(chunk, rows, new InstrumentKeys())
+        .unpackGroups(firstFirm, lastFirm, new RowSums());
   }
 
   /**
-   * As {@link #unpackRows(byte[])}, and adds the rows to {@code sums}. Overwrites {@code buffer}.
+   * As {@link #unpackRows(byte[])}, and adds the rows to {@code sums}. It reuses the other
+   * arguments.
    */
-  static byte[] unpackAndSumRows(byte[] chunk, RowSums sums, ByteWriter buffer) {
+  static byte[] unpackAndSumRows(
+      byte[] chunk, RowSums sums, ByteWriter buffer, InstrumentKeys keys) {
     if (isPacked(chunk)) {
       buffer.clear();
-      return new PackedRows(chunk, buffer).unpackGroups(0, Integer.MAX_VALUE, sums);
+      return new PackedRows(chunk, buffer, keys).unpackGroups(0, Integer.MAX_VALUE, sums);
     }
     sums.addRows(chunk);
     return chunk;
@@ -104,7 +108,6 @@ public final class PackedRows {
   }
 
   private byte[] unpackGroups(int firstFirm, int lastFirm, RowSums sums) {
-    sums.reserveSmallSums(keyEntries.length);
     int firmOrder = readOrder();
     int firm = 0;
     for (long remaining = codes.readCode(HEADER_ORDER); remaining > 0; remaining--) {
@@ -140,16 +143,18 @@ public final class PackedRows {
   }
 
   private void unpackPositions(int positionCount, int keyOrder, int changeOrder, RowSums sums) {
+    keys.expectPositions(positionCount);
+    sums.reserveSmallSums(keys.getEntries().length);
     key = -1;
     int remaining = unpackSmallPositions(positionCount, keyOrder, changeOrder, sums);
     while (remaining > 0) {
       long keyGap = codes.readPair(keyOrder, changeOrder);
-      if (keyGap >= keyEntries.length) {
+      if (keyGap >= keys.getKeyCount()) {
         throw new MalformedDataException(
-            "a gap of " + keyGap + " exceeds " + keyEntries.length + " keys");
+            "a gap of " + keyGap + " exceeds " + keys.getKeyCount() + " keys");
       }
-      key = (key + 1 + (int) keyGap) % keyEntries.length;
-      int instrumentId = InstrumentKeys.getInstrumentId(keyEntries[key]);
+      key = (key + 1 + (int) keyGap) % keys.getKeyCount();
+      int instrumentId = keys.computeInstrumentId(key);
       NetsWriter.writeZigzagPosition(rows, instrumentId, codes.getSecondValue());
       sums.addChange(instrumentId, Zigzag.decodeValue(codes.getSecondValue()));
       remaining = unpackSmallPositions(remaining - 1, keyOrder, changeOrder, sums);
@@ -158,14 +163,14 @@ public final class PackedRows {
 
   /**
    * Unpacks up to {@code maxCount} positions, and returns how many remain. It stops at a long code,
-   * a large change or a key that wraps around. So the loop has no call, and keeps its state in
+   * a large change or a key outside the table. So the loop has no call, and keeps its state in
    * registers, which halves its time.
    */
   private int unpackSmallPositions(int maxCount, int keyOrder, int changeOrder, RowSums sums) {
     rows.ensureWritable(maxCount * Long.BYTES);
     byte[] source = chunk;
     byte[] target = rows.getArray();
-    long[] entries = keyEntries;
+    long[] entries = keys.getEntries();
     long[] sumWords = sums.getSmallSums();
     long firmWeight = sums.getFirmWeight();
     int bitOffset = codes.getBitOffset();

@@ -25,6 +25,7 @@ public final class RowCheck {
   private final RowSums sums = new RowSums();
   private final MessageDigest rowsHash = Sha256.createDigest();
   private final ByteWriter buffer = new ByteWriter();
+  private final InstrumentKeys keys = new InstrumentKeys();
   private int hashedChunkCount;
   private @Nullable String encodingError;
 
@@ -47,7 +48,7 @@ public final class RowCheck {
   public void addChunk(byte[] chunk) {
     chunks.add(chunk);
     try {
-      byte[] rows = PackedRows.unpackAndSumRows(chunk, sums, buffer);
+      byte[] rows = PackedRows.unpackAndSumRows(chunk, sums, buffer, keys);
       if (rows.length == 0) {
         throw new MalformedDataException("it has no rows");
       }
