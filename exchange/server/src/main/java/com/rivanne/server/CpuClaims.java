@@ -6,24 +6,32 @@ import java.nio.channels.FileLock;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a machine's CPUs among the event loops of its processes, without a plan. A process claims
- * a CPU by locking that byte of one file, until it ends. Not thread-safe.
+ * a CPU by locking that byte of one file, until it ends. Thread-safe.
  */
 final class CpuClaims {
+  /** Lists the CPUs of a process that was started on only some of them, separated by commas. */
+  static final String ALLOWED_CPUS_PROPERTY = "rivanne.allowedCpus";
+
   // The rest is for logs, workers, the compiler and the kernel.
   private static final double CLAIMABLE_SHARE = 0.82;
   // A smaller machine cannot spare a CPU for the logs alone.
   private static final int MIN_CPU_COUNT_FOR_LOG_CPU = 16;
 
+  private static final BitSet ALLOWED_CPUS = readAllowedCpus();
+
+  // Closing any channel of the file would release all locks of the process.
+  private static @Nullable CpuClaims instance;
+
   private final FileChannel file;
-  private final BitSet allowedCpus;
   private final BitSet ownCpus = new BitSet();
 
-  CpuClaims(BitSet allowedCpus) throws IOException {
-    this.allowedCpus = allowedCpus;
+  private CpuClaims() throws IOException {
     // Each systemd unit has its own /tmp, but the units share this directory.
     String directory =
         System.getenv().getOrDefault("RUNTIME_DIRECTORY", System.getProperty("java.io.tmpdir"));
@@ -36,10 +44,22 @@ final class CpuClaims {
             LinkOption.NOFOLLOW_LINKS);
   }
 
+  static synchronized CpuClaims getInstance() throws IOException {
+    if (instance == null) {
+      instance = new CpuClaims();
+    }
+    return instance;
+  }
+
+  /** Returns the CPUs that the process could use before any of its threads was confined. */
+  static BitSet getAllowedCpus() {
+    return (BitSet) ALLOWED_CPUS.clone();
+  }
+
   /** Claims up to {@code cpuCount} CPUs, and returns all that this process holds. */
-  BitSet claimCpus(int cpuCount) throws IOException {
-    long claimableCount = (long) (allowedCpus.cardinality() * CLAIMABLE_SHARE);
-    for (int cpu : allowedCpus.stream().limit(claimableCount).toArray()) {
+  synchronized BitSet claimCpus(int cpuCount) throws IOException {
+    long claimableCount = (long) (ALLOWED_CPUS.cardinality() * CLAIMABLE_SHARE);
+    for (int cpu : ALLOWED_CPUS.stream().limit(claimableCount).toArray()) {
       if (ownCpus.cardinality() < cpuCount) {
         tryClaimCpu(cpu);
       }
@@ -52,24 +72,34 @@ final class CpuClaims {
    * is the last, on which disk interrupts tend to arrive. Call repeatedly, because the process that
    * holds its claim may end.
    */
-  BitSet claimLogCpu() throws IOException {
+  synchronized BitSet claimLogCpu() throws IOException {
     BitSet logCpus = new BitSet();
-    if (allowedCpus.cardinality() >= MIN_CPU_COUNT_FOR_LOG_CPU) {
-      logCpus.set(allowedCpus.length() - 1);
-      tryClaimCpu(allowedCpus.length() - 1);
+    if (ALLOWED_CPUS.cardinality() >= MIN_CPU_COUNT_FOR_LOG_CPU) {
+      logCpus.set(ALLOWED_CPUS.length() - 1);
+      tryClaimCpu(ALLOWED_CPUS.length() - 1);
     }
     return logCpus;
   }
 
   /** Returns the allowed CPUs that no process holds now. */
-  BitSet findUnclaimedCpus() throws IOException {
+  synchronized BitSet findUnclaimedCpus() throws IOException {
     BitSet unclaimedCpus = new BitSet();
-    for (int cpu : allowedCpus.stream().filter(cpu -> !ownCpus.get(cpu)).toArray()) {
+    for (int cpu : ALLOWED_CPUS.stream().filter(cpu -> !ownCpus.get(cpu)).toArray()) {
       try (FileLock probe = file.tryLock(cpu, 1, /* shared= */ true)) {
         unclaimedCpus.set(cpu, probe != null);
       }
     }
     return unclaimedCpus;
+  }
+
+  private static BitSet readAllowedCpus() {
+    String list = System.getProperty(ALLOWED_CPUS_PROPERTY);
+    if (list == null) {
+      return CpuAffinity.getCpus(CpuAffinity.CURRENT_THREAD_ID);
+    }
+    BitSet cpus = new BitSet();
+    Arrays.stream(list.split(",", -1)).mapToInt(Integer::parseInt).forEach(cpus::set);
+    return cpus;
   }
 
   private void tryClaimCpu(int cpu) throws IOException {

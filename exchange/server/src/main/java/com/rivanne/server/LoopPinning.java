@@ -31,6 +31,8 @@ public final class LoopPinning {
   private static final int MIN_CPU_COUNT = 6;
   // Threads start, and other processes claim CPUs, at any time.
   private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
+  // Unlike the affinity, this reflects a container's CPU quota. Read before any confinement.
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
   private static boolean started;
 
@@ -56,22 +58,22 @@ public final class LoopPinning {
 
   /** Has an effect only the first time in a process. {@code loops} may be empty. */
   public static synchronized void pinLoops(List<EventLoop> loops) {
-    BitSet allowedCpus = CpuAffinity.getCpus(CpuAffinity.CURRENT_THREAD_ID);
-    // The processor count, unlike the affinity, reflects a container's CPU quota. Without a quota,
-    // 5 polling loops on 8 CPUs also raised the latency; see
-    // journal/decisions/performance/shared-links.md.
-    if (started
-        || allowedCpus.cardinality() < MIN_CPU_COUNT
-        || Runtime.getRuntime().availableProcessors() < 2 * loops.size()) {
-      return;
+    if (!started && canPinLoops(loops.size())) {
+      started = true;
+      Thread.ofPlatform().daemon().name("cpu-affinity").start(() -> runUpdates(loops));
     }
-    started = true;
-    Thread.ofPlatform().daemon().name("cpu-affinity").start(() -> runUpdates(allowedCpus, loops));
   }
 
-  private static void runUpdates(BitSet allowedCpus, List<EventLoop> loops) {
+  static boolean canPinLoops(int loopCount) {
+    // Without a quota, 5 polling loops on 8 CPUs also raised the latency; see
+    // journal/decisions/performance/shared-links.md.
+    return CpuClaims.getAllowedCpus().cardinality() >= MIN_CPU_COUNT
+        && PROCESSOR_COUNT >= 2 * loopCount;
+  }
+
+  private static void runUpdates(List<EventLoop> loops) {
     try {
-      LoopPinning pinning = new LoopPinning(new CpuClaims(allowedCpus), loops);
+      LoopPinning pinning = new LoopPinning(CpuClaims.getInstance(), loops);
       while (true) {
         pinning.confineOtherThreads();
         LockSupport.parkNanos(UPDATE_INTERVAL.toNanos());

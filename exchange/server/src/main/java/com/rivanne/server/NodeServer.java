@@ -28,9 +28,11 @@ import com.rivanne.node.status.StatusService;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.replication.host.NodeReplicas;
+import com.rivanne.replication.host.ReplicaLoad;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
+import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyHost;
@@ -96,6 +98,12 @@ public final class NodeServer {
     try (var _ = PidFile.acquireOwnership(directory, nodeName);
         var _ = DataDirectoryLock.acquireLock(directory.getDataDirectory(nodeName));
         var host = new NettyHost(createSettings(resolver, node), FatalErrors::haltProcess)) {
+      // A ledger's loop is mostly idle, and no order waits for it.
+      List<EventLoop> pinnedLoops = node.role() == Role.LEDGER ? List.of() : host.getEventLoops();
+      StartupConfinement confinement =
+          options.pinLoops()
+              ? StartupConfinement.confineProcess(pinnedLoops.size())
+              : StartupConfinement.NONE;
       NodeEvent.NODE_STARTED.logEvent("address", host.getNodeAddress(), "pid", host.getProcessId());
       ReplacementService.startListening(host, directory);
       watchClusterFile(resolver, node);
@@ -113,14 +121,7 @@ public final class NodeServer {
       var topology = new TopologyReplicator(directory, resolver, peers);
       topology.startListening(host, node.role());
       topology.startPolling();
-      // A gateway has no state, and votes in no group.
-      if (!isAdmitted && node.role() != Role.GATEWAY) {
-        waitForConfirmation(successorCheck, addresses);
-      } else if (addresses.isProxied()
-          || (node.role() != Role.GATEWAY && IncarnationGuard.needsPeerCheck(addresses))) {
-        // This may be another machine or a copied directory, whose process would retire the node's.
-        successorCheck.requireNoOtherProcess();
-      }
+      confirmIdentity(successorCheck, node, addresses, isAdmitted);
       StatusService status = null;
       // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
       if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))
@@ -132,22 +133,31 @@ public final class NodeServer {
             () -> topology.fetchTopology(TOPOLOGY_TIMEOUT),
             "a majority of the ledger nodes confirms the revision of cluster.toml");
       }
-      startRole(host, resolver, node, peers, status);
+      BooleanSupplier isCaughtUp = startRole(host, resolver, node, peers, status);
       GracefulShutdown.listenForRequests(host);
       if (warmsUp) {
-        runWarmUp(
-            options.warmUpFactory().apply(resolver.getDeployment()),
-            supervisor,
-            policy,
-            node,
-            peers);
+        WarmUp warmUp = options.warmUpFactory().apply(resolver.getDeployment());
+        runWarmUp(confinement.releaseBefore(warmUp), supervisor, policy, node, peers);
       }
       if (options.pinLoops()) {
-        // A ledger's loop is mostly idle, and no order waits for it.
-        LoopPinning.pinLoops(node.role() == Role.LEDGER ? List.of() : host.getEventLoops());
+        confinement.waitForCatchUp(isCaughtUp);
+        LoopPinning.pinLoops(pinnedLoops);
       }
       waitForOwnerExit();
     }
+  }
+
+  private void confirmIdentity(
+      SuccessorCheck successorCheck, NodeConfig node, NodeAddresses addresses, boolean isAdmitted)
+      throws IOException, InterruptedException {
+      // A gateway has no state, and votes in no group.
+      if (!isAdmitted && node.role() != Role.GATEWAY) {
+        waitForConfirmation(successorCheck, addresses);
+      } else if (addresses.isProxied()
+          || (node.role() != Role.GATEWAY && IncarnationGuard.needsPeerCheck(addresses))) {
+        // This may be another machine or a copied directory, whose process would retire the node's.
+        successorCheck.requireNoOtherProcess();
+      }
   }
 
   private void waitForConfirmation(SuccessorCheck check, NodeAddresses addresses)
@@ -268,7 +278,8 @@ public final class NodeServer {
         resolver);
   }
 
-  private void startRole(
+  /** Returns a test of whether the node has caught up with its shards. */
+  private BooleanSupplier startRole(
       NettyHost host,
       ClusterFileResolver resolver,
       NodeConfig node,
@@ -288,6 +299,7 @@ public final class NodeServer {
     // First, so that a node that reports itself as started has all of its ports open.
     Runnable stopListeners = NodeListeners.startListeners(context);
     CertificateService.startListening(host, directory, nodeName);
+    BooleanSupplier isCaughtUp = () -> true;
     if (gateway == null) {
       // A restored cluster has the original's ID, and may run on the same machine.
       long backupId = RestoreRecord.readFile(directory).map(RestoreRecord::backupId).orElse(0L);
@@ -305,9 +317,16 @@ public final class NodeServer {
               .getReplicas();
       GracefulShutdown.installHandover(
           Objects.requireNonNull(replicas), deployment.config().electionTimeoutMs());
+      if (node.role() == Role.MATCHING) {
+        isCaughtUp =
+            () ->
+                replicas.getLoads().stream().filter(ReplicaLoad::ready).count()
+                    >= resolver.getConfig().getGroupIds(node.id()).size();
+      }
     } else {
       GracefulShutdown.installDrain(gateway, stopListeners);
     }
     new StatusWatcher(NodeEvent::logEvent).startPolling(peers, node);
+    return isCaughtUp;
   }
 }

@@ -8,6 +8,7 @@ import com.rivanne.configuration.PidFile;
 import com.rivanne.console.CommandException;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.storage.local.FileCreation;
+import com.rivanne.server.StartupConfinement;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 /** Starts and stops the background processes of a cluster's local nodes. */
 public final class NodeProcesses {
   private static final String MAIN_CLASS_NAME = "com.rivanne.cli.Main";
+  private static final String PIN_LOOPS_OPTION = "--pin-loops";
   private static final String SMALL_HEAP_OPTION = "-Xms48m";
   private static final Duration TERMINATE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
@@ -60,7 +62,7 @@ public final class NodeProcesses {
       jvmOptions.add(SMALL_HEAP_OPTION);
     }
     List<String> nodeOptions =
-        machine.shouldPinLoops(localNodes) ? List.of("--pin-loops") : List.of();
+        machine.shouldPinLoops(localNodes) ? List.of(PIN_LOOPS_OPTION) : List.of();
     return node -> startNode(node, deployment, jvmOptions, nodeOptions);
   }
 
@@ -77,7 +79,11 @@ public final class NodeProcesses {
     List<String> command = new ArrayList<>();
     // A new session keeps the terminal's signals from the node. setsid execs its argument.
     command.add("setsid");
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    String javaPath = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    command.addAll(
+        nodeOptions.contains(PIN_LOOPS_OPTION)
+            ? StartupConfinement.createJavaCommand(javaPath)
+            : List.of(javaPath));
     command.addAll(readCommonJvmOptions());
     List<NodeConfig> localNodes = deployment.addLocalNodes(List.of(node));
     command.addAll(Machine.detectResources().getJvmOptions(node, localNodes, deployment.config()));

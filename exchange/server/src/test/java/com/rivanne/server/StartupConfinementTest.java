@@ -1,0 +1,26 @@
+package com.rivanne.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import org.junit.jupiter.api.Test;
+
+class StartupConfinementTest {
+  private static final BitSet ALLOWED_CPUS = BitSet.valueOf(new long[] {0b11110});
+
+  @Test
+  void shouldStartOnTheUnclaimedCpusAndNameAllAllowedOnes() {
+    BitSet unclaimedCpus = BitSet.valueOf(new long[] {0b10100});
+
+    assertThat(StartupConfinement.createJavaCommand("java", ALLOWED_CPUS, unclaimedCpus))
+        .containsExactly("taskset", "--cpu-list", "2,4", "java", "-Drivanne.allowedCpus=1,2,3,4");
+  }
+
+  @Test
+  void shouldNotConfineAStartIfNoCpuOrEveryCpuIsClaimed() {
+    assertThat(StartupConfinement.createJavaCommand("java", ALLOWED_CPUS, ALLOWED_CPUS))
+        .containsExactly("java");
+    assertThat(StartupConfinement.createJavaCommand("java", ALLOWED_CPUS, new BitSet()))
+        .containsExactly("java");
+  }
+}
