@@ -150,14 +150,14 @@ public final class NodeServer {
   private void confirmIdentity(
       SuccessorCheck successorCheck, NodeConfig node, NodeAddresses addresses, boolean isAdmitted)
       throws IOException, InterruptedException {
-      // A gateway has no state, and votes in no group.
-      if (!isAdmitted && node.role() != Role.GATEWAY) {
-        waitForConfirmation(successorCheck, addresses);
-      } else if (addresses.isProxied()
-          || (node.role() != Role.GATEWAY && IncarnationGuard.needsPeerCheck(addresses))) {
-        // This may be another machine or a copied directory, whose process would retire the node's.
-        successorCheck.requireNoOtherProcess();
-      }
+    // A gateway has no state, and votes in no group.
+    if (!isAdmitted && node.role() != Role.GATEWAY) {
+      waitForConfirmation(successorCheck, addresses);
+    } else if (addresses.isProxied()
+        || (node.role() != Role.GATEWAY && IncarnationGuard.needsPeerCheck(addresses))) {
+      // This may be another machine or a copied directory, whose process would retire the node's.
+      successorCheck.requireNoOtherProcess();
+    }
   }
 
   private void waitForConfirmation(SuccessorCheck check, NodeAddresses addresses)

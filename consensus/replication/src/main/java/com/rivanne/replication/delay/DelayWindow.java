@@ -5,23 +5,15 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The mean of a delay over the last 1.5 s, with one sample for each 50 ms. The longest sample is
- * left out, so a single pause or outage of any length has no effect. While the last two samples are
- * both 50 ms or more, the shorter of them counts instead, so a severe delay shows at once. Not
- * thread-safe.
+ * left out, so a single pause or outage of any length has no effect. Not thread-safe.
  */
 public final class DelayWindow {
   private static final long SLOT_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int SLOT_COUNT = 30;
   private static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long MIN_SEVERE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int MAX_SEVERE_AGE_SLOTS = 4;
-
   private final long[] slotNumbers = new long[SLOT_COUNT];
   private final long[] delaysNs = new long[SLOT_COUNT];
-  private long lastSlotNumber = Long.MIN_VALUE;
-  private long lastDelayNs;
-  private long repeatedDelayNs;
 
   public DelayWindow() {
     Arrays.fill(slotNumbers, Long.MIN_VALUE);
@@ -34,20 +26,10 @@ public final class DelayWindow {
     if (slotNumbers[index] != slotNumber) {
       slotNumbers[index] = slotNumber;
       delaysNs[index] = Math.clamp(delayNs, 0, MAX_DELAY_NS);
-      repeatedDelayNs = Math.min(lastDelayNs, delaysNs[index]);
-      lastDelayNs = delaysNs[index];
-      lastSlotNumber = slotNumber;
     }
   }
 
-  public long computeDelayNs(long nowNs) {
-    boolean isSevere =
-        repeatedDelayNs >= MIN_SEVERE_DELAY_NS
-            && lastSlotNumber >= Math.floorDiv(nowNs, SLOT_NS) - MAX_SEVERE_AGE_SLOTS;
-    return Math.max(isSevere ? repeatedDelayNs : 0, computeMeanNs(nowNs));
-  }
-
-  private long computeMeanNs(long nowNs) {
+  public long computeMeanNs(long nowNs) {
     long expiredSlotNumber = Math.floorDiv(nowNs, SLOT_NS) - SLOT_COUNT;
     long sumNs = 0;
     long maxNs = 0;

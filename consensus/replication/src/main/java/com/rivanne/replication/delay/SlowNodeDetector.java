@@ -13,13 +13,15 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A node is <em>slow</em> once its delay has exceeded 5 ms plus four times the median of its
  * peers' delays for 300 ms, and until it has not for 5 s. That time doubles with each relapse, up
- * to 320 s. With 40 ms in place of the 5, 80 ms suffice, if two peers can share its leaders.
+ * to 320 s. With 40 ms in place of the 5, 80 ms suffice, if the node has several event loops, and
+ * two peers can share its leaders.
  */
 public final class SlowNodeDetector {
   private static final long MIN_EXCESS_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int MIN_RATIO = 4;
   // Peers that slow down at the same time announce their delays meanwhile.
   private static final long CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long MIN_SEVERE_LATENESS_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SEVERE_EXCESS_NS = TimeUnit.MILLISECONDS.toNanos(40);
   // Longer than the interval between two samples, so it takes a third severe one.
   private static final long SEVERE_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(80);
@@ -43,6 +45,11 @@ public final class SlowNodeDetector {
     return isSlow;
   }
 
+  /** A sole loop, such as a ledger node's, may be this late by its own work. */
+  public boolean isSevereLateness(long latenessNs) {
+    return latenessNs >= MIN_SEVERE_LATENESS_NS && loopDelaysNs.length > 1;
+  }
+
   /**
    * Returns the node's delay: the median of its loops' own delays, plus the longest of their syncs,
    * because they share one log and some may not write.
@@ -60,7 +67,8 @@ public final class SlowNodeDetector {
         peerDelaysNs.length == 0 ? delayNs : sortCopy(peerDelaysNs)[peerDelaysNs.length / 2];
     long excessNs = delayNs - MIN_RATIO * peerDelayNs;
     boolean isConfirmed = excess.recordSample(nowNs, excessNs > MIN_EXCESS_NS);
-    boolean isSevere = excessNs > SEVERE_EXCESS_NS && peerDelaysNs.length > 1;
+    boolean isSevere =
+        excessNs > SEVERE_EXCESS_NS && peerDelaysNs.length > 1 && loopDelaysNs.length > 1;
     if (severeExcess.recordSample(nowNs, isSevere) || isConfirmed) {
       if (!isSlow) {
         boolean isRelapse = nowNs - lastSlowTimeNs < 2 * MAX_HOLD_NS;

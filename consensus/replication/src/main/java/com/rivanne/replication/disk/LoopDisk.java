@@ -150,7 +150,7 @@ public final class LoopDisk {
   }
 
   public long computeSyncDelayNs() {
-    return syncDelays.computeDelayNs(loop.getTimeNs());
+    return syncDelays.computeMeanNs(loop.getTimeNs());
   }
 
   private void completeSubmission() {

@@ -13,12 +13,14 @@ import com.rivanne.replication.loop.LoopContext;
  * <p>Every 50 ms, each event loop samples the lateness of its timer, a sync of the log, and the
  * round trips of its two connections to each peer, beyond their shortest. Each is averaged over 1.5
  * s without its longest sample, so one pause has no effect. A loop's delay is its lateness plus its
- * fastest peer's round trips. A node's is the median of its loops plus the sync.
+ * fastest peer's round trips. A node's is the median of its loops plus the sync. While a loop's
+ * last two samples of lateness are both severe, its delay is at least the shorter of them.
  */
 final class DelayMonitor {
   private final LoopContext context;
   private final DelayWindow lateness = new DelayWindow();
   private long previousTimeNs;
+  private long previousLatenessNs;
 
   DelayMonitor(LoopContext context) {
     this.context = context;
@@ -37,10 +39,16 @@ final class DelayMonitor {
    */
   void checkDelays(long scheduledNs) {
     long nowNs = context.loop().getTimeNs();
-    lateness.recordDelay(nowNs, nowNs - previousTimeNs - scheduledNs);
+    long latenessNs = nowNs - previousTimeNs - scheduledNs;
+    lateness.recordDelay(nowNs, latenessNs);
+    long repeatedLatenessNs = Math.min(latenessNs, previousLatenessNs);
+    previousLatenessNs = latenessNs;
     previousTimeNs = nowNs;
-    long loopDelayNs = lateness.computeDelayNs(nowNs) + context.network().computeNetworkDelayNs();
+    long loopDelayNs = lateness.computeMeanNs(nowNs) + context.network().computeNetworkDelayNs();
     SlowNodeDetector detector = context.leadershipFlags().getSlowNodeDetector();
+    if (detector.isSevereLateness(repeatedLatenessNs)) {
+      loopDelayNs = Math.max(loopDelayNs, repeatedLatenessNs);
+    }
     long nodeDelayNs =
         detector.recordLoopDelays(
             context.loopIndex(), loopDelayNs, context.disk().computeSyncDelayNs());

@@ -34,6 +34,6 @@ final class RoundTripProbe {
   }
 
   long computeDelayNs(long nowNs) {
-    return delays.computeDelayNs(nowNs);
+    return delays.computeMeanNs(nowNs);
   }
 }
