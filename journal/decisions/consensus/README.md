@@ -12,3 +12,4 @@
 - [A restart resumes its boot](resumed-boots.md)
 - [Leadership leaves a slow node](slow-nodes.md)
 - [Recovery while a replica is down](unattended-recovery.md)
+- [A restart at the peak](restart-at-peak.md)

@@ -33,6 +33,19 @@ Seconds until a matching node or the ledger's leader led nothing, in the simulat
 In one run of `fault-test` on a busy machine, real nodes were marked 0.6 to 1.3 s after a slow disk, 1.3 s after a throttle and 1.4 s after packet loss. None was marked without a fault.
 The latency on real processes was not measured.
 
+## At the peak
+
+At 3M/s, a node with a tenth of its CPU time caused 104,756 refusals and 6 s of backlog. Each second for which it keeps its leaders adds a million requests to that.
+Its health checks counted ticks, of which it ran one or two in 100 ms, and the mean over 1.5 s had to pass four times the busy peers' delay: 1.1 s to the mark, and 1.3 s to the
+last transfer, at 1M/s on 16 vCPUs.
+
+Checks now follow the clock, and three timer delays of 50 ms in a row suffice. At 3M/s the transfers came 0.2 s after the mark, and the p99 was over 100 ms in three seconds, with 20,699 refusals.
+Those came from the gateways' overload limit, which has changed since.
+
+**The first version made the ledger's leadership flap.** On starved CPUs, a ledger leader's own iterations last 50 to 600 ms, and each of the five nodes was marked
+in turn within 7 s. The fast rule now needs several loops, so that their median says something about the process. It also needs two peers, because a single one
+would get all leaders of a node that may only be overloaded.
+
 ## Wrong guesses
 
 - *The median of the loops' sums.* A loop without a shard never syncs, so a node with two loops hid its slow disk. The sync now counts once for the node.
