@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The slow disk of {@code fault-test}, which has no privileges to slow a device. If {@link
  * #FILE_PROPERTY} names a file, each write-through write takes a millisecond for each of its bytes.
+ * In that name, {@code %p} stands for the process ID.
  */
 public final class InjectedSyncDelay {
   public static final String FILE_PROPERTY = "rivanne.syncDelayFile";
 
-  private static final @Nullable String PATH = System.getProperty(FILE_PROPERTY);
+  private static final @Nullable String PATH = findPath();
 
   private InjectedSyncDelay() {}
 
@@ -20,5 +21,12 @@ public final class InjectedSyncDelay {
     if (PATH != null) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(new File(PATH).length()));
     }
+  }
+
+  private static @Nullable String findPath() {
+    String pattern = System.getProperty(FILE_PROPERTY);
+    return pattern == null
+        ? null
+        : pattern.replace("%p", Long.toString(ProcessHandle.current().pid()));
   }
 }
