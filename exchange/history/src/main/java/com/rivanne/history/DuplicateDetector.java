@@ -30,6 +30,7 @@ final class DuplicateDetector {
   private final InstrumentIdBounds instrumentIdBounds;
   private final RecentResults recentResults;
   private final EndedIdCache endedIds;
+  private final UnusedIdFilter unusedIds;
 
   private final OrderRequest undatedRequest = new OrderRequest();
   private FirstUse foundUse = new FirstUse();
@@ -56,6 +57,7 @@ final class DuplicateDetector {
     this.searches = searches;
     this.instrumentIdBounds = new InstrumentIdBounds(keys);
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
+    this.unusedIds = new UnusedIdFilter(this::getHasher, () -> keys.getRisingIds().getHighestIds().captureCopy(), 8 * config.getCachedSequenceCount());
     this.endedIds =
         new EndedIdCache(
             getHasher(),
@@ -83,10 +85,12 @@ final class DuplicateDetector {
   /** Sets the log's time, by which ended IDs expire. */
   void setTime(long timeUs) {
     endedIds.setTime(timeUs);
+    unusedIds.setTime(timeUs);
   }
 
-  void stop() {
+  void disableLeaderCaches() {
     endedIds.disable();
+    unusedIds.disable();
   }
 
   InstrumentIdBounds getInstrumentIdBounds() {
@@ -105,7 +109,7 @@ final class DuplicateDetector {
     dayEnds = value;
     searches.setDayEnds(value);
     recentResults.clear();
-    endedIds.disable();
+    disableLeaderCaches();
   }
 
   /** Starts to compare the send days of a cancel or replace and its original. Cluster version 4. */
@@ -117,7 +121,7 @@ final class DuplicateDetector {
   void onBlockStart(boolean startsDay) {
     keys.onBlockStart(startsDay);
     if (endedIds.isEnabled() && ++followedBlockCount > MAX_FOLLOWED_BLOCK_COUNT) {
-      endedIds.disable();
+      disableLeaderCaches();
     }
   }
 
@@ -133,6 +137,7 @@ final class DuplicateDetector {
     ClientOrderId id = request.getClientOrderId();
     instrumentIdBounds.addId(request, id);
     keys.addOwnId(request.getFirm(), request.getInstrumentId(), id);
+    unusedIds.addOwnId(request);
     releaseSearches(request, id);
     // A client that does not wait for the rejection of a replace will name its ID next.
     if (endedIds.isEnabled() && request.getAction() == Action.REPLACE) {
@@ -273,10 +278,14 @@ final class DuplicateDetector {
   /** Returns false only if {@code id}, which is not above its firm's highest, is unused. */
   boolean mightBeUsed(OrderRequest request, ClientOrderId id, long indexHash) {
     long firstBlock = dayEnds.getFirstBlock(request);
-    return keys.getRisingIds()
-            .mightContain(FirmIdTable.getCounter(request.getFirm(), id), id, firstBlock)
+    return (isInUnindexedRange(request, id) && !unusedIds.excludesId(request, id))
         || keys.getIndex().mightContain(indexHash, firstBlock)
         || mightHaveUnkeyedEntry(request, id, firstBlock);
+  }
+
+  private boolean isInUnindexedRange(OrderRequest request, ClientOrderId id) {
+    int counter = FirmIdTable.getCounter(request.getFirm(), id);
+    return keys.getRisingIds().mightContain(counter, id, dayEnds.getFirstBlock(request));
   }
 
   private boolean mightHaveUnkeyedEntry(OrderRequest request, ClientOrderId id, long firstBlock) {
@@ -301,6 +310,9 @@ final class DuplicateDetector {
       use = search.getUse();
     }
     if (use == null) {
+      if (caller == Caller.ADMISSION && isInUnindexedRange(request, id)) {
+        unusedIds.recordMiss();
+      }
       return Lookup.ABSENT;
     }
     foundUse = use;

@@ -54,6 +54,25 @@ class EntryBuilderTest {
     assertThat(shard.getSuspensionCount()).isEqualTo(suspensionCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100, 500})
+  void shouldTellTheGapsOfRefusedOrdersFromUsedIds(int distance) {
+    List<Result> firstResults = new ArrayList<>();
+    for (int index = 0; index < 3 * ORDER_COUNT; index++) {
+      firstResults.add(submitAlone(createTradingOrder(index, 2)));
+      int earlierIndex = index - distance;
+      if (earlierIndex >= 0 && index % 200 >= 180) {
+        String gapId = Integer.toString(Integer.parseInt(getId(earlierIndex, 2)) + 1);
+        OrderRequest cancel = createCancel("cancel" + index, gapId);
+        Result gapResult = submitAlone(index % 2 == 0 ? cancel : createBuy(gapId, 1, 1));
+
+        assertThat(gapResult.reason()).isEqualTo(index % 2 == 0 ? Reason.UNKNOWN_ORDER : Reason.NONE);
+        assertThat(submitAlone(createTradingOrder(earlierIndex, 2)))
+            .isEqualTo(firstResults.get(earlierIndex));
+      }
+    }
+  }
+
   @Test
   void shouldReadEachRowOnceWhenAnEntryOfSeveralWindowsIsSuspended() {
     shard.submitAsLeader(

@@ -1,0 +1,149 @@
+package com.rivanne.history;
+
+import static com.rivanne.codec.BitMixer.mixBits;
+
+import com.rivanne.history.index.MemoryKeyHasher;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.BitUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that a recent gap in a firm's rising IDs is unused. A refused order leaves such a gap, and
+ * its cancel or its resend would need a {@link RisingIdSearch}, which costs about 50 orders. So an
+ * overloaded shard would serve less the more it refused. Owned by the shard's event loop.
+ *
+ * <p>A generation holds each counter's highest ID at its start, and a Bloom filter of the own IDs
+ * of its requests. An ID above the former and not in the latter has never been an own ID. The last
+ * two generations are kept. The filter is enabled only while it saves searches.
+ */
+final class UnusedIdFilter {
+  private static final long MISS_WINDOW_US = TimeUnit.SECONDS.toMicros(1);
+  private static final long IDLE_TIMEOUT_US = TimeUnit.SECONDS.toMicros(10);
+  // Allocating the filter for so many keys costs about one search.
+  private static final int KEYS_PER_ENABLING_MISS = 16_384;
+  // With five bits for a key, one lookup in 2,000 has a false positive in a full generation.
+  private static final int KEYS_PER_WORD = 2;
+  private static final int BITS_PER_KEY = 5;
+  private static final int BIT_INDEX_BITS = 6;
+
+  private static final class Generation {
+    private final MemoryKeyHasher hasher;
+    private final FirmIdTable earlierIds;
+    private final long[] words;
+
+    Generation(MemoryKeyHasher hasher, FirmIdTable earlierIds, int keyCount) {
+      this.hasher = hasher;
+      this.earlierIds = earlierIds;
+      words = new long[BitUtil.findNextPositivePowerOfTwo(keyCount / KEYS_PER_WORD)];
+    }
+
+    void addKey(OrderRequest request, ClientOrderId id) {
+      long hash = hashKey(request, id);
+      words[getWordIndex(hash)] |= getBits(hash);
+    }
+
+    boolean mightContainKey(OrderRequest request, ClientOrderId id) {
+      long hash = hashKey(request, id);
+      return (~words[getWordIndex(hash)] & getBits(hash)) == 0;
+    }
+
+    private long hashKey(OrderRequest request, ClientOrderId id) {
+      return mixBits(hasher.hashKey(request.getFirm(), request.getInstrumentId(), id));
+    }
+
+    private int getWordIndex(long hash) {
+      return (int) (hash >>> Integer.SIZE) & (words.length - 1);
+    }
+
+    private static long getBits(long hash) {
+      long bits = 0;
+      for (int index = 0; index < BITS_PER_KEY; index++) {
+        bits |= 1L << (hash >>> (BIT_INDEX_BITS * index));
+      }
+      return bits;
+    }
+  }
+
+  private final Supplier<MemoryKeyHasher> hasher;
+  private final Supplier<Supplier<FirmIdTable>> highestIds;
+  private final int generationKeyCount;
+  // Null while the filter is disabled.
+  private @Nullable Generation current;
+  private @Nullable Generation previous;
+  private int keyCount;
+  private int missCount;
+  private long timeUs;
+  private long missWindowStartUs;
+  private long lastUseTimeUs;
+
+  /** {@code highestIds} returns a {@link FirmIdTable#captureCopy} of each counter's highest ID. */
+  UnusedIdFilter(Supplier<MemoryKeyHasher> hasher, Supplier<Supplier<FirmIdTable>> highestIds, int generationKeyCount) {
+    this.hasher = hasher;
+    this.highestIds = highestIds;
+    this.generationKeyCount = generationKeyCount;
+  }
+
+  /** Sets the log's time. */
+  void setTime(long newTimeUs) {
+    timeUs = newTimeUs;
+    if (current != null && timeUs - lastUseTimeUs > IDLE_TIMEOUT_US) {
+      disable();
+    }
+  }
+
+  void disable() {
+    current = null;
+    previous = null;
+  }
+
+  /** Notes that a search has not found an ID within its counter's unindexed range. */
+  void recordMiss() {
+    if (timeUs - missWindowStartUs > MISS_WINDOW_US) {
+      missWindowStartUs = timeUs;
+      missCount = 0;
+    }
+    if (++missCount > generationKeyCount / KEYS_PER_ENABLING_MISS && current == null) {
+      lastUseTimeUs = timeUs;
+      startGeneration();
+    }
+  }
+
+  /** Must follow each {@link HistoryKeys#addOwnId}. */
+  void addOwnId(OrderRequest request) {
+    if (current != null) {
+      current.addKey(request, request.getClientOrderId());
+      if (++keyCount == generationKeyCount) {
+        startGeneration();
+      }
+    }
+  }
+
+  /**
+   * Returns true only if no request with the firm and instrument of {@code request} has had {@code
+   * id} as its own.
+   */
+  boolean excludesId(OrderRequest request, ClientOrderId id) {
+    if (current == null || current.mightContainKey(request, id)) {
+      return false;
+    }
+    int counter = FirmIdTable.getCounter(request.getFirm(), id);
+    boolean isExcluded =
+        current.earlierIds.isAbove(counter, id)
+            || (previous != null
+                && previous.earlierIds.isAbove(counter, id)
+                && !previous.mightContainKey(request, id));
+    if (isExcluded) {
+      lastUseTimeUs = timeUs;
+    }
+    return isExcluded;
+  }
+
+  private void startGeneration() {
+    previous = current;
+    current = new Generation(hasher.get(), highestIds.get().get(), generationKeyCount);
+    keyCount = 0;
+  }
+}
