@@ -57,7 +57,11 @@ final class DuplicateDetector {
     this.searches = searches;
     this.instrumentIdBounds = new InstrumentIdBounds(keys);
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
-    this.unusedIds = new UnusedIdFilter(this::getHasher, () -> keys.getRisingIds().getHighestIds().captureCopy(), 8 * config.getCachedSequenceCount());
+    this.unusedIds =
+        new UnusedIdFilter(
+            this::getHasher,
+            () -> keys.getRisingIds().getHighestIds().captureCopy(),
+            8 * config.getCachedSequenceCount());
     this.endedIds =
         new EndedIdCache(
             getHasher(),

@@ -80,7 +80,10 @@ final class UnusedIdFilter {
   private long lastUseTimeUs;
 
   /** {@code highestIds} returns a {@link FirmIdTable#captureCopy} of each counter's highest ID. */
-  UnusedIdFilter(Supplier<MemoryKeyHasher> hasher, Supplier<Supplier<FirmIdTable>> highestIds, int generationKeyCount) {
+  UnusedIdFilter(
+      Supplier<MemoryKeyHasher> hasher,
+      Supplier<Supplier<FirmIdTable>> highestIds,
+      int generationKeyCount) {
     this.hasher = hasher;
     this.highestIds = highestIds;
     this.generationKeyCount = generationKeyCount;

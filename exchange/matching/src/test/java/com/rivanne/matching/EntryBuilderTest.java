@@ -66,7 +66,8 @@ class EntryBuilderTest {
         OrderRequest cancel = createCancel("cancel" + index, gapId);
         Result gapResult = submitAlone(index % 2 == 0 ? cancel : createBuy(gapId, 1, 1));
 
-        assertThat(gapResult.reason()).isEqualTo(index % 2 == 0 ? Reason.UNKNOWN_ORDER : Reason.NONE);
+        assertThat(gapResult.reason())
+            .isEqualTo(index % 2 == 0 ? Reason.UNKNOWN_ORDER : Reason.NONE);
         assertThat(submitAlone(createTradingOrder(earlierIndex, 2)))
             .isEqualTo(firstResults.get(earlierIndex));
       }
