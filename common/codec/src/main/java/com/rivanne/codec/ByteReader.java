@@ -120,7 +120,7 @@ public final class ByteReader {
     long word = LittleEndian.getLong(bytes, position);
     long endFlags = ~word & Varints.CONTINUATION_FLAGS;
     if (endFlags == 0) {
-      return readVarLongTail(Long.BYTES, Varints.gatherBits(word));
+      return readWideVarLong(Varints.gatherBits(word));
     }
     int end = position + (Long.numberOfTrailingZeros(endFlags) >>> 3) + 1;
     if (end > limit) {
@@ -206,6 +206,21 @@ public final class ByteReader {
 
   public String readString() {
     return new String(readByteArray(), StandardCharsets.UTF_8);
+  }
+
+  /** Has no branch on whether the varint has 9 or 10 bytes, which random values decide by chance. */
+  private long readWideVarLong(long lowBits) {
+    int offset = position + Long.BYTES;
+    // A tenth byte that continues, or is missing, takes the slow path.
+    if (offset + 2 > limit || (bytes[offset] & bytes[offset + 1]) < 0) {
+      return readVarLongTail(Long.BYTES, lowBits);
+    }
+    long ninthByte = bytes[offset];
+    long tenthMask = ninthByte >> (Long.SIZE - 1);
+    position = offset + 1 - (int) tenthMask;
+    return lowBits
+        | ((ninthByte & 0x7F) << Varints.WORD_VALUE_BITS)
+        | ((bytes[offset + 1] & tenthMask) << (Long.SIZE - 1));
   }
 
   /** Finishes, byte by byte, a varint whose first {@code byteCount} bytes hold {@code lowBits}. */

@@ -99,11 +99,13 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
 
   /** Loads the output of {@link #copyTextWords}, which is not validated again. */
   public ClientOrderId setTextWords(long[] source, int offset) {
+    int paddingLength = 0;
     prepareText(MAX_LENGTH);
     for (int word = 0; word < TEXT_WORD_COUNT; word++) {
       setTextWord(word, source[offset + word]);
-      textLength -= Long.numberOfLeadingZeros(source[offset + word]) / Byte.SIZE;
+      paddingLength += Long.numberOfLeadingZeros(source[offset + word]) >>> 3;
     }
+    textLength = MAX_LENGTH - paddingLength;
     return this;
   }
 
@@ -158,10 +160,29 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
           "client order ID length " + length + " is outside 1.." + MAX_LENGTH);
     }
     prepareText(length);
+    if (offset > source.length - MAX_LENGTH) {
+      System.arraycopy(source, offset, text, 0, length);
+      return loadText(text, 0, length);
+    }
+    return loadText(source, offset, length);
+  }
+
+  /** Reads {@link #MAX_LENGTH} bytes, and keeps the first {@code length}. */
+  private ClientOrderId loadText(byte[] source, int offset, int length) {
+    // No branch depends on the length.
+    long outOfRange = 0;
     for (int word = 0; word < TEXT_WORD_COUNT; word++) {
-      int start = word * Long.BYTES;
-      int byteCount = Math.min(length - start, Long.BYTES);
-      setTextWord(word, byteCount > 0 ? readPrintableWord(source, offset + start, byteCount) : 0);
+      int byteCount = Math.max(0, Math.min(length - word * Long.BYTES, Long.BYTES));
+      // A shift by 64 bits takes two steps.
+      long mask = ~(-1L << (4 * byteCount) << (4 * byteCount));
+      long characters = LittleEndian.getLong(source, offset + word * Long.BYTES) & mask;
+      // Sets the top bit of the first byte that is below ' ' or above '~', and of no earlier one.
+      outOfRange |=
+          ((characters - ' ' * ONE_IN_EACH_BYTE) | (characters + ONE_IN_EACH_BYTE)) & mask;
+      setTextWord(word, characters);
+    }
+    if ((outOfRange & (ONE_IN_EACH_BYTE << 7)) != 0) {
+      throw createUnprintableException();
     }
     return normalizeText();
   }
@@ -256,22 +277,13 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
     return character >= ' ' && character <= '~';
   }
 
-  /** Reads 1 to 8 characters, or throws MalformedDataException if one is not printable. */
-  private static long readPrintableWord(byte[] source, int offset, int byteCount) {
-    long mask = -1L >>> (Long.SIZE - byteCount * Byte.SIZE);
-    long word =
-        offset + Long.BYTES <= source.length
-            ? LittleEndian.getLong(source, offset)
-            : LittleEndian.getLong(Arrays.copyOfRange(source, offset, offset + Long.BYTES), 0);
-    // Sets the top bit of the first byte that is below ' ' or above '~', and of no earlier one.
-    long outOfRange = (word - ' ' * ONE_IN_EACH_BYTE) | (word + ONE_IN_EACH_BYTE);
-    long flags = outOfRange & (ONE_IN_EACH_BYTE << 7) & mask;
-    if (flags != 0) {
-      byte unprintable = source[offset + Long.numberOfTrailingZeros(flags) / Byte.SIZE];
-      throw new MalformedDataException(
-          "client order ID has the unprintable byte " + (unprintable & 0xFF));
+  private MalformedDataException createUnprintableException() {
+    int index = 0;
+    while (isPrintable(text[index])) {
+      index++;
     }
-    return word & mask;
+    return new MalformedDataException(
+        "client order ID has the unprintable byte " + (text[index] & 0xFF));
   }
 
   /** Returns eight little-endian bytes of the text, padded with zeros. */

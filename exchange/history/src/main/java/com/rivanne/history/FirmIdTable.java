@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.collections.ClientOrderIdPool;
@@ -32,8 +33,10 @@ final class FirmIdTable {
 
   private final ClientOrderIdPool pool;
   // For each kind of ID, the reference and then the word of each firm.
+  // The high half of a text's reference is its sort key, which decides most random comparisons.
   private final long[][] rows;
   private final ClientOrderId storedId = new ClientOrderId();
+  private long[] textReferences = {};
 
   // Only written, so that the compiler cannot remove the loads that preload.
   @SuppressWarnings("UnusedVariable")
@@ -82,27 +85,90 @@ final class FirmIdTable {
     for (int offset = firstOffset; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
       sum += preloadRow(getRecordRows(words, offset), KeyRecords.getRowOffset(words[offset]));
     }
+    long[] references = reserveReferences((endOffset - firstOffset) / KeyRecords.RECORD_WORDS);
+    int count = 0;
     for (int offset = firstOffset; offset < endOffset; offset += KeyRecords.RECORD_WORDS) {
       int row = KeyRecords.getRowOffset(words[offset]);
-      sum += pool.preloadId(getValue(getRecordRows(words, offset), row));
       long value = words[offset + 1];
+      references[count] = getValue(getRecordRows(words, offset), row);
+      count += countReadTexts(references[count], value);
       sum += records.texts[KeyRecords.getTextOffset(value & (value >> (Long.SIZE - 1)))];
     }
-    loadSink = sum;
+    loadSink = sum + preloadTexts(count);
   }
 
-  /** Reads the first {@code count} counters into the CPU cache. */
+  /** Reads the first {@code count} counters into the CPU cache, with their texts. */
   void preloadCounters(int[] counters, int count) {
+    if (preloadRows(counters, count)) {
+      long[] references = reserveReferences(count);
+      int textCount = 0;
+      for (int index = 0; index < count; index++) {
+        references[textCount] = getReference(counters[index]);
+        textCount += (int) (references[textCount] >>> (Long.SIZE - 1));
+      }
+      loadSink = preloadTexts(textCount);
+    }
+  }
+
+  /** Reads what comparing the own IDs of {@code requests} with their {@code counters} needs. */
+  void preloadComparisons(int[] counters, OrderRequest[] requests, int count) {
+    if (preloadRows(counters, count)) {
+      long[] references = reserveReferences(count);
+      int textCount = 0;
+      for (int index = 0; index < count; index++) {
+        long reference = getReference(counters[index]);
+        if (reference < NO_ID) {
+          ClientOrderId id = requests[index].getClientOrderId();
+          references[textCount] = reference;
+          textCount += id.isEmpty() ? 0 : countReadTexts(reference, KeyRecords.getSortKey(id));
+        }
+      }
+      loadSink = preloadTexts(textCount);
+    }
+  }
+
+  /** Returns whether any of the counters ranks text. */
+  private boolean preloadRows(int[] counters, int count) {
     long sum = 0;
     int kinds = NUMBER;
     for (int index = 0; index < count; index++) {
       sum += preloadRow(rows[getKind(counters[index])], getOffset(counters[index]));
       kinds |= counters[index];
     }
-    for (int index = 0; index < count && getKind(kinds) == TEXT; index++) {
-      sum += pool.preloadId(getReference(counters[index]));
-    }
     loadSink = sum;
+    return getKind(kinds) == TEXT;
+  }
+
+  /** Returns 1 if {@code reference} is a text that {@code sortKey} is not known to be below. */
+  private static int countReadTexts(long reference, long sortKey) {
+    long belowFlag = (sortKey >> Integer.SIZE) - (reference >> Integer.SIZE);
+    return (int) ((reference & ~belowFlag) >>> (Long.SIZE - 1));
+  }
+
+  private long[] reserveReferences(int count) {
+    if (textReferences.length < count) {
+      textReferences = new long[count];
+    }
+    return textReferences;
+  }
+
+  private long preloadTexts(int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += pool.preloadId(textReferences[index]);
+    }
+    return sum;
+  }
+
+  /** Returns the rows of the kind of a {@link KeyRecords} value, as far as they exist. */
+  long[] getValueRows(long value) {
+    return rows[(int) (value >>> (Long.SIZE - 1))];
+  }
+
+  /** Returns true only if a {@link KeyRecords} value is below a reference of its kind. */
+  static boolean isKnownBelow(long value, long reference) {
+    long lowBits = (value >> (Long.SIZE - 1)) & ~KeyRecords.SORT_KEY_MASK;
+    return (value | lowBits) < reference && reference != NO_ID;
   }
 
   /** As {@link #getWritableRows} for numeric counters, as far as they have rows. */
@@ -120,24 +186,33 @@ final class FirmIdTable {
   }
 
   /**
-   * Stores a text of {@code wordCount} words in an existing row, and returns true, if it is above
-   * the row's.
+   * Stores the text of a {@link KeyRecords} value in an existing row, and returns true, if it is
+   * above the row's.
    */
-  boolean raiseText(int row, long[] text, int offset, int wordCount) {
+  boolean raiseText(int row, long[] texts, long value) {
     long reference = rows[TEXT][row];
-    if (reference != NO_ID && pool.compareText(text, offset, wordCount, reference) <= 0) {
+    int offset = KeyRecords.getTextOffset(value);
+    int wordCount = KeyRecords.getTextWordCount(value);
+    if (isKnownBelow(value, reference)
+        || (reference != NO_ID && pool.compareText(texts, offset, wordCount, reference) <= 0)) {
       return false;
     }
-    rows[TEXT][row] = pool.storeText(text, offset, wordCount, reference);
+    rows[TEXT][row] = addSortKey(pool.storeText(texts, offset, wordCount, reference), value);
     return true;
   }
 
   /** Compares {@code id} with the counter's ID. Every ID is above a counter that has none. */
   int compareId(int counter, ClientOrderId id) {
     long reference = getReference(counter);
-    return reference >= NO_ID
-        ? Long.compare(id.isNumber() ? id.getNumber() : 1, reference)
-        : pool.compareText(id, reference);
+    if (reference >= NO_ID) {
+      return Long.compare(id.isNumber() ? id.getNumber() : 1, reference);
+    }
+    int order = Long.compare(KeyRecords.getSortKey(id), reference & KeyRecords.SORT_KEY_MASK);
+    return order == 0 ? pool.compareText(id, reference) : order;
+  }
+
+  private static long addSortKey(long reference, long sortKey) {
+    return reference ^ ((reference ^ sortKey) & KeyRecords.SORT_KEY_MASK);
   }
 
   boolean hasId(int counter) {
@@ -160,6 +235,9 @@ final class FirmIdTable {
       pool.replaceText(row[offset], id);
     } else {
       row[offset] = pool.storeId(id);
+    }
+    if (!id.isNumber()) {
+      row[offset] = addSortKey(row[offset], KeyRecords.getSortKey(id));
     }
   }
 
@@ -267,7 +345,7 @@ final class FirmIdTable {
   }
 
   private long[] getRecordRows(long[] words, int offset) {
-    return rows[(int) (words[offset + 1] >>> (Long.SIZE - 1))];
+    return getValueRows(words[offset + 1]);
   }
 
   /** Reads both words, because an array's alignment lets a row straddle two cache lines. */

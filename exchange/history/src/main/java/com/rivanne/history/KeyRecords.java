@@ -5,12 +5,16 @@ import com.rivanne.protocol.ClientOrderId;
 
 /**
  * A bounded list of keys in primitive arrays. A record is a {@link KeyHasher} scope, and then the
- * ID's number, the order's sequence, or a negative word with the offset and size of a text. Records
+ * ID's number, the order's sequence, or a text's {@linkplain #getSortKey sort key} with its size and offset. Records
  * are addressed by the offset of their first word. Not thread-safe.
  */
 final class KeyRecords {
   static final int RECORD_WORDS = 2;
+  static final long SORT_KEY_MASK = -1L << Integer.SIZE;
 
+  private static final int LENGTH_BITS = 6;
+  private static final int LENGTH_SHIFT = Long.SIZE - 1 - LENGTH_BITS;
+  private static final int WORD_COUNT_SHIFT = 28;
   private static final int TEXT_WORDS = ClientOrderId.TEXT_WORD_COUNT;
 
   final long[] words;
@@ -58,11 +62,22 @@ final class KeyRecords {
 
   /** Returns where the text of a record's second word starts in {@link #texts}. */
   static int getTextOffset(long value) {
-    return (int) value;
+    return (int) value & ((1 << WORD_COUNT_SHIFT) - 1);
   }
 
   static int getTextWordCount(long value) {
-    return (short) (value >>> Integer.SIZE);
+    return (int) value >>> WORD_COUNT_SHIFT;
+  }
+
+  /**
+   * Returns a negative word whose high half has the length and the first characters of a text ID.
+   * Texts with different sort keys have the order of those.
+   */
+  static long getSortKey(ClientOrderId id) {
+    // Characters have 7 bits, so the first one's top bit is not needed.
+    long characters = Long.reverseBytes(id.getTextWord(0)) >>> LENGTH_BITS;
+    return (Long.MIN_VALUE | ((long) id.getTextLength() << LENGTH_SHIFT) | characters)
+        & SORT_KEY_MASK;
   }
 
   /** Reads the memory of the next {@code count} records, and returns an arbitrary value. */
@@ -85,6 +100,6 @@ final class KeyRecords {
     int offset = textWordCount;
     id.copyTextWords(texts, offset);
     textWordCount = offset + Math.ceilDiv(id.getTextLength(), Long.BYTES);
-    return Long.MIN_VALUE | ((long) (textWordCount - offset) << Integer.SIZE) | offset;
+    return getSortKey(id) | ((long) (textWordCount - offset) << WORD_COUNT_SHIFT) | offset;
   }
 }

@@ -57,7 +57,7 @@ final class LookupPreloader {
   private void preloadListedLookups(OrderRequest[] requests, int requestCount) {
     FirmIdTable highestIds = keys.getRisingIds().getHighestIds();
     KeyIndex index = keys.getIndex();
-    highestIds.preloadCounters(counters, requestCount);
+    highestIds.preloadComparisons(counters, requests, requestCount);
     int count = 0;
     for (int position = 0; position < requestCount; position++) {
       lowPositions[count] = position;

@@ -102,6 +102,15 @@ final class RisingIds {
         counterBits[row >>> 6] |= 1L << row;
         continue;
       }
+      // Most random IDs of either kind change nothing.
+      long[] valueRows = highestIds.getValueRows(value);
+      if (row >= 0
+          && row < valueRows.length
+          && FirmIdTable.isKnownBelow(value, valueRows[row])
+          && (valueRows[row + 1] & STREAK_MASK) == 0) {
+        indexedOffsets[count++] = offset;
+        continue;
+      }
       boolean unindexed =
           row >= 0
               && (value > 0
@@ -148,8 +157,7 @@ final class RisingIds {
     }
     long[] rows = highestIds.getWritableRows(counter);
     int row = FirmIdTable.getOffset(counter);
-    if (!highestIds.raiseText(
-        row, texts, KeyRecords.getTextOffset(value), KeyRecords.getTextWordCount(value))) {
+    if (!highestIds.raiseText(row, texts, value)) {
       endStreak(counter, rows[row + 1]);
       return false;
     }
