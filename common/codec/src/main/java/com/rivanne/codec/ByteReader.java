@@ -208,7 +208,9 @@ public final class ByteReader {
     return new String(readByteArray(), StandardCharsets.UTF_8);
   }
 
-  /** Has no branch on whether the varint has 9 or 10 bytes, which random values decide by chance. */
+  /**
+   * Has no branch on whether the varint has 9 or 10 bytes, which random values decide by chance.
+   */
   private long readWideVarLong(long lowBits) {
     int offset = position + Long.BYTES;
     // A tenth byte that continues, or is missing, takes the slow path.

@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 
 /**
  * Stores client order IDs behind one-word references. A number is its own reference, and text is
- * the complement of a record's index, so no reference is 0. Of a text's reference it reads
- * only the sign and the low half, so a caller may store data in the other bits. Not thread-safe.
+ * the complement of a record's index, so no reference is 0. Of a text's reference it reads only the
+ * sign and the low half, so a caller may store data in the other bits. Not thread-safe.
  */
 public final class ClientOrderIdPool {
   private final RecordPool texts;

@@ -221,6 +221,14 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
     return setText(reader.getArray(), reader.skipBytes(length), length);
   }
 
+  /** Consumes the output of {@link #writeTo} without validating it. */
+  public static void skipId(ByteReader reader) {
+    long header = reader.readVarLong();
+    if ((header & 1) != 0) {
+      reader.skipBytes((int) Math.min(header >>> 1, Integer.MAX_VALUE));
+    }
+  }
+
   public long getHash() {
     return computeHash(0);
   }

@@ -1,12 +1,12 @@
 package com.rivanne.history;
 
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.collections.ClientOrderIdPool;
 import com.rivanne.history.column.TableReader;
 import com.rivanne.history.column.TableWriter;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

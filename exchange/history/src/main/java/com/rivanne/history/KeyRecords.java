@@ -5,8 +5,8 @@ import com.rivanne.protocol.ClientOrderId;
 
 /**
  * A bounded list of keys in primitive arrays. A record is a {@link KeyHasher} scope, and then the
- * ID's number, the order's sequence, or a text's {@linkplain #getSortKey sort key} with its size and offset. Records
- * are addressed by the offset of their first word. Not thread-safe.
+ * ID's number, the order's sequence, or a text's {@linkplain #getSortKey sort key} with its size
+ * and offset. Records are addressed by the offset of their first word. Not thread-safe.
  */
 final class KeyRecords {
   static final int RECORD_WORDS = 2;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the block in which a firm used an ID that {@link RisingIds} may have left unindexed. Such a
  * use was above all earlier IDs of its counter, so it is the ID's first use on any instrument, and
- * a binary search finds its span and then its block. Used by one thread at a time.
+ * an interpolation search finds its span and then its block. Used by one thread at a time.
  */
 final class RisingIdSearch {
   private final int firm;
@@ -21,6 +21,9 @@ final class RisingIdSearch {
   private final SpanLog.View spans;
   private final DayEnds dayEnds;
 
+  private final IdInterpolation probes;
+  // The last ID of the counter that a probe of a block has read.
+  private final ClientOrderId probedId = new ClientOrderId();
   private boolean complete;
   private long blockNumber;
   // The uses of the ID in that block, by instrument.
@@ -46,17 +49,26 @@ final class RisingIdSearch {
     this.range = range;
     this.openBlocks = openBlocks;
     this.spans = spans;
+    probes = new IdInterpolation(this.id);
+  }
+
+  /** Takes the counter's lowest and highest unindexed ID, which guide the first probe. */
+  void setIdRange(ClientOrderId lowestId, ClientOrderId highestId) {
+    probes.addSample(spans.getSpanNumber(range.firstBlock()) - 1, lowestId);
+    if (!lowestId.equals(id)) {
+      probes.addSample(spans.getSpanNumber(range.getEndBlock() - 1), highestId);
+    }
   }
 
   /** Searches the blocks in memory, and returns whether no other block can be the one. */
   boolean searchMemory() {
     LongArrayList blocks = new LongArrayList();
-    for (Span.Row row : spans.findCachedRows(counter, id)) {
+    for (Span.Row row : spans.findCachedRows(counter)) {
       addBlocks(row.blocks(), range.storedEndBlock(), blocks);
     }
     addBlocks(openBlocks, range.storedEndBlock(), blocks);
     // If the first block's IDs are all lower, so are those of every block on disk.
-    complete = searchBlocks(range, blocks) > 0;
+    complete = searchBlocks(range, blocks, new IdInterpolation(id)) > 0;
     return complete;
   }
 
@@ -67,10 +79,17 @@ final class RisingIdSearch {
       Span.Blocks spanBlocks =
           lastBlock < range.firstBlock()
               ? null
-              : spans.findBlocks(counter, id, range.firstBlock(), lastBlock, mode);
+              : spans.findBlocks(
+                  counter,
+                  id,
+                  spans.getSpanNumber(range.firstBlock()),
+                  spans.getSpanNumber(lastBlock),
+                  probes,
+                  mode);
       LongArrayList blocks = new LongArrayList();
       addBlocks(spanBlocks == null ? openBlocks : spanBlocks, range.firstBlock(), blocks);
-      searchBlocks(range.withReadMode(mode), blocks);
+      probes.restart(-1, blocks.size() - 1L);
+      searchBlocks(range.withReadMode(mode), blocks, probes);
       complete = true;
     }
   }
@@ -95,7 +114,7 @@ final class RisingIdSearch {
   }
 
   /** Finds the first of {@code blocks} whose IDs reach the sought one, and returns its index. */
-  private int searchBlocks(BlockRange source, LongArrayList blocks) {
+  private int searchBlocks(BlockRange source, LongArrayList blocks, IdInterpolation blockProbes) {
     uses.clear();
     int lowIndex = 0;
     // The ID column is quick to read, but also lists what rejected requests name, which can be any
@@ -103,9 +122,14 @@ final class RisingIdSearch {
     while (true) {
       BlockRange candidate = null;
       for (int highIndex = blocks.size(); lowIndex < highIndex; ) {
-        int middleIndex = (lowIndex + highIndex) >>> 1;
+        int middleIndex = (int) blockProbes.selectProbe(lowIndex, highIndex - 1L);
         BlockRange block = source.loadBlock(blocks.getLong(middleIndex));
-        if (mightReachId(block)) {
+        boolean mightReach = mightReachId(block);
+        if (!probedId.isEmpty()) {
+          // The first ID of a block is about the last of its predecessor.
+          blockProbes.addSample(middleIndex - (mightReach ? 1L : 0L), probedId);
+        }
+        if (mightReach) {
           highIndex = middleIndex;
           candidate = block;
         } else {
@@ -120,7 +144,15 @@ final class RisingIdSearch {
   }
 
   private boolean mightReachId(BlockRange block) {
-    return EventDecoder.mightUseId(block.readBlock(block.firstBlock()), firm, this::reachesId);
+    probedId.clear();
+    return EventDecoder.mightUseId(block.readBlock(block.firstBlock()), firm, this::probeId);
+  }
+
+  private boolean probeId(ClientOrderId usedId) {
+    if (!usedId.isEmpty() && usedId.isNumber() == id.isNumber()) {
+      probedId.copyFrom(usedId);
+    }
+    return reachesId(usedId);
   }
 
   private boolean reachesId(ClientOrderId usedId) {

@@ -202,13 +202,18 @@ final class RisingIds {
     if (endBlock > log.getOpenBlockNumber() && !log.mightHaveOpenRequest(firm, id)) {
       endBlock--;
     }
-    return new RisingIdSearch(
-        firm,
-        id,
-        log.captureRange(firstBlock, endBlock - firstBlock),
-        new Span.Blocks(spanFirstBlock, word >>> BLOCKS_SHIFT),
-        spans.captureView(),
-        dayEnds);
+    RisingIdSearch search =
+        new RisingIdSearch(
+            firm,
+            id,
+            log.captureRange(firstBlock, endBlock - firstBlock),
+            new Span.Blocks(spanFirstBlock, word >>> BLOCKS_SHIFT),
+            spans.captureView(),
+            dayEnds);
+    search.setIdRange(
+        lowestUnindexedIds.getId(counter),
+        (isUnindexed(word) ? highestIds : highestUnindexedIds).getId(counter));
+    return search;
   }
 
   /** Copies the state, and returns its encoder for any thread. */

@@ -30,28 +30,26 @@ record Span(long firstBlock, List<byte[]> pages) {
   /** The blocks with a counter's unindexed IDs: bit {@code n} is block {@code firstBlock + n}. */
   record Blocks(long firstBlock, long mask) {}
 
-  /** What a span says about a counter, and whether its IDs had reached a sought one by then. */
-  record Row(Blocks blocks, boolean reachesId) {}
+  /** What a span says about a counter. */
+  record Row(Blocks blocks, ClientOrderId highestId) {}
 
   static int getPage(int counter, int pageCount) {
     return FirmIdTable.getFirm(counter) & (pageCount - 1);
   }
 
-  /** Returns null if the counter has no unindexed ID in the span of {@code page}. */
-  static @Nullable Row findRow(
-      byte[] page, int pageCount, long firstBlock, int counter, ClientOrderId id) {
-    ByteReader reader = new ByteReader(page);
+  /** Returns null if the counter has no unindexed ID in the page of {@code reader}. */
+  static @Nullable Row findRow(ByteReader reader, int pageCount, long firstBlock, int counter) {
     FileFormat.verifyVersion(SpanLog.NAME, reader.readByte(), VERSION);
-    ClientOrderId highestId = new ClientOrderId();
     int soughtRank = getRank(counter, pageCount);
     long rank = 0;
     while (reader.hasRemaining()) {
       rank += reader.readSignedVarLong();
-      highestId.readFrom(reader);
-      long mask = readBlocks(reader);
       if (rank == soughtRank) {
-        return new Row(new Blocks(firstBlock, mask), highestId.compareTo(id) >= 0);
+        ClientOrderId highestId = new ClientOrderId().readFrom(reader);
+        return new Row(new Blocks(firstBlock, readBlocks(reader)), highestId);
       }
+      ClientOrderId.skipId(reader);
+      readBlocks(reader);
     }
     return null;
   }

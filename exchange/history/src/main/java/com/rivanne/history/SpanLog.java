@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.codec.ByteReader;
 import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.storage.Block;
@@ -103,10 +104,10 @@ final class SpanLog {
     }
 
     /** Returns the counter's rows in the spans that are in memory, oldest first. */
-    List<Span.Row> findCachedRows(int counter, ClientOrderId id) {
+    List<Span.Row> findCachedRows(int counter) {
       List<Span.Row> rows = new ArrayList<>();
       for (Span span : spansInMemory) {
-        Span.Row row = findCachedRow(span, counter, id);
+        Span.Row row = findCachedRow(span, counter);
         if (row != null) {
           rows.add(row);
         }
@@ -114,60 +115,73 @@ final class SpanLog {
       return rows;
     }
 
+    long getSpanNumber(long block) {
+      return block / blocksPerSpan;
+    }
+
     /**
      * Returns the counter's blocks in the first span by whose end its IDs had reached {@code id},
      * or null if there is none.
      *
-     * @param firstBlock a block of the first span to consider
-     * @param lastBlock a block of the last span to consider
+     * @param probes has span numbers as its positions
      */
     Span.@Nullable Blocks findBlocks(
-        int counter, ClientOrderId id, long firstBlock, long lastBlock, ReadMode mode) {
+        int counter,
+        ClientOrderId id,
+        long firstSpan,
+        long lastSpan,
+        IdInterpolation probes,
+        ReadMode mode) {
       Span.Blocks found = null;
-      long lowSpan = firstBlock / blocksPerSpan;
-      long highSpan = lastBlock / blocksPerSpan;
-      try (BlockReader reader = blockLog.openReader(getFirstKey(lastBlock), mode)) {
-        while (lowSpan <= highSpan) {
-          long middleSpan = (lowSpan + highSpan) >>> 1;
-          Span.Row row = null;
-          long span = middleSpan;
-          for (; row == null && span <= highSpan; span++) {
-            row = readRow(reader, span * blocksPerSpan, counter, id);
-          }
-          if (row != null && !row.reachesId()) {
-            lowSpan = span;
-          } else {
-            found = row == null ? found : row.blocks();
-            highSpan = middleSpan - 1;
-          }
+      long lowSpan = firstSpan;
+      long highSpan = lastSpan;
+      while (lowSpan <= highSpan) {
+        long probedSpan = probes.selectProbe(lowSpan, highSpan);
+        Span.Row row = null;
+        long span = probedSpan;
+        for (; row == null && span <= highSpan; span++) {
+          row = readRow(span * blocksPerSpan, counter, mode);
+        }
+        if (row == null) {
+          highSpan = probedSpan - 1;
+          continue;
+        }
+        probes.addSample(span - 1, row.highestId());
+        int order = row.highestId().compareTo(id);
+        if (order < 0) {
+          lowSpan = span;
+        } else {
+          found = row.blocks();
+          // The IDs of earlier spans are below this span's highest.
+          highSpan = order == 0 ? lowSpan - 1 : probedSpan - 1;
         }
       }
       return found;
     }
 
-    private Span.@Nullable Row readRow(
-        BlockReader reader, long firstBlock, int counter, ClientOrderId id) {
+    private Span.@Nullable Row readRow(long firstBlock, int counter, ReadMode mode) {
       for (Span span : spansInMemory) {
         if (span.firstBlock() == firstBlock) {
-          return findCachedRow(span, counter, id);
+          return findCachedRow(span, counter);
         }
       }
       long key = getFirstKey(firstBlock) + Span.getPage(counter, getPageCount());
-      reader.seekToKey(key);
-      Block page = reader.readNextBlock();
-      // Cluster version 1 wrote no spans.
-      if (page == null || page.key() > key) {
-        return null;
+      try (BlockReader reader = blockLog.openReader(key, mode)) {
+        Block page = reader.readNextBlock();
+        // Cluster version 1 wrote no spans.
+        if (page == null || page.key() > key) {
+          return null;
+        }
+        if (page.key() < key) {
+          throw new CorruptDataException(NAME, "page " + key + " is missing");
+        }
+        return Span.findRow(new ByteReader(page.payload()), getPageCount(), firstBlock, counter);
       }
-      if (page.key() < key) {
-        throw new CorruptDataException(NAME, "page " + key + " is missing");
-      }
-      return Span.findRow(page.payload(), getPageCount(), firstBlock, counter, id);
     }
 
-    private Span.@Nullable Row findCachedRow(Span span, int counter, ClientOrderId id) {
+    private Span.@Nullable Row findCachedRow(Span span, int counter) {
       byte[] page = span.pages().get(Span.getPage(counter, getPageCount()));
-      return Span.findRow(page, getPageCount(), span.firstBlock(), counter, id);
+      return Span.findRow(new ByteReader(page), getPageCount(), span.firstBlock(), counter);
     }
   }
 }

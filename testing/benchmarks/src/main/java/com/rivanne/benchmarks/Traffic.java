@@ -14,6 +14,8 @@ public enum Traffic {
   TEXT_IDS,
   /** Random and random text IDs, more cancels, and 2% retries of any age. */
   RESENDS,
+  /** As {@link #OPEN}, with 2% retries of any age. */
+  RISING_RESENDS,
   /** Books of hundreds of levels a side, and sweeps of 60 times the usual quantity. */
   DEEP_SWEEPS,
   /** Prices spread over thousands of ticks, cancels of any age, and rare very large sweeps. */
@@ -35,6 +37,7 @@ public enum Traffic {
               id_schemes = { random = 70, text = 30 }
               retries.any_age_share = 0.02
               """);
+      case RISING_RESENDS -> parseFlow("retries.any_age_share = 0.02");
       case DEEP_SWEEPS ->
           parseFlow(
                   """

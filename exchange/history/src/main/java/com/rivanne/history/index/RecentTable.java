@@ -19,7 +19,6 @@ import java.util.function.LongConsumer;
 public final class RecentTable {
   // Links are entry indexes plus one, so that a zeroed array is empty.
   private static final int NO_LINK = 0;
-  private static final int MAX_UNLINKED_COUNT = 32;
 
   // The columns of a snapshot.
   private static final int HASH_COLUMN = 0;
@@ -72,17 +71,9 @@ public final class RecentTable {
   }
 
   public boolean containsHash(long hash) {
-    // In groups, whose cache misses overlap.
-    if (entries.getCount() - linkedCounts[getKind(hash)] >= MAX_UNLINKED_COUNT) {
-      linkNewEntries(getKind(hash));
-    }
+    linkNewEntries(getKind(hash));
     for (int link = getFirstLink(hash); link != NO_LINK; link = nextLinks[link - 1]) {
       if (entries.getHash(link - 1) == hash) {
-        return true;
-      }
-    }
-    for (int index = linkedCounts[getKind(hash)]; index < entries.getCount(); index++) {
-      if (entries.getHash(index) == hash) {
         return true;
       }
     }
@@ -151,6 +142,12 @@ public final class RecentTable {
   }
 
   private void linkNewEntries(int kind) {
+    if (linkedCounts[kind] < entries.getCount()) {
+      linkEntries(kind);
+    }
+  }
+
+  private void linkEntries(int kind) {
     if (nextLinks.length < entries.getCount()) {
       nextLinks = Arrays.copyOf(nextLinks, entries.getCapacity());
     }
