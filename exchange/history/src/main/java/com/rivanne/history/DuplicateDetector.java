@@ -10,6 +10,7 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import java.util.function.Supplier;
 
 /**
  * Decides exactly whether a shard's applied state has seen a client order ID, without blocking its
@@ -99,6 +100,11 @@ final class DuplicateDetector {
 
   InstrumentIdBounds getInstrumentIdBounds() {
     return instrumentIdBounds;
+  }
+
+  /** Copies each counter's highest ID. Any thread may call the result once. */
+  Supplier<FirmIdTable> captureHighestIds() {
+    return keys.getRisingIds().getHighestIds().captureCopy();
   }
 
   RecentResults getRecentResults() {

@@ -52,6 +52,11 @@ final class InFlightKeys {
     loadSink = sum;
   }
 
+  /** Returns the request that is most likely the last user of {@code hash}, without a branch. */
+  long guessUser(long hash) {
+    return slots[getHomeSlot(hash) + USER];
+  }
+
   /** Returns the last user of {@code hash}, or NO_REQUEST if all are released. */
   long getUser(long hash) {
     int slot = findSlot(hash);

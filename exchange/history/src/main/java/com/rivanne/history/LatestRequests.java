@@ -65,6 +65,20 @@ final class LatestRequests {
     }
   }
 
+  long getReleasedCount() {
+    return releasedCount;
+  }
+
+  /**
+   * Makes room for {@code requestCount} more. While one thread adds those, another may then call
+   * {@link #setResult} for earlier ones.
+   */
+  void reserveRequests(int requestCount) {
+    while (addedCount - releasedCount + requestCount > capacity) {
+      resizeBuffer(2 * capacity);
+    }
+  }
+
   /** Stores the {@link RecentResults} word of a request that is not released. */
   void setResult(long number, long result) {
     rows[getIndex(number) * ROW_WORDS + RESULT] = result;
@@ -84,11 +98,11 @@ final class LatestRequests {
     loadSink += texts.length == 0 ? 0 : texts[2 * index * TEXT_WORDS];
   }
 
-  /** Releases the first {@code count} requests that were ever added. */
+  /** Releases the first {@code count} requests that were ever added, unless more are. */
   void releaseRequests(long count) {
     boolean sparse =
         peakCount.addSample(addedCount - releasedCount) * MAX_ROWS_PER_REQUEST < capacity;
-    releasedCount = count;
+    releasedCount = Math.max(releasedCount, count);
     if (sparse && capacity > MIN_CAPACITY) {
       resizeBuffer(capacity / 2);
     }

@@ -10,8 +10,10 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks requests up on a leader before they enter the log, so that no replica has to when it
@@ -23,11 +25,17 @@ import org.agrona.collections.LongArrayQueue;
  * reference to that request. The second leaves the entry unresolved. Its repeats may then use IDs
  * after all, so later requests wait until it is applied.
  *
+ * <p>A {@link KeyScreener} can take the requests first, on another thread. Only those that it lists
+ * are then looked up here. They wait for searches, but stay unresolved in place of any other wait.
+ *
  * <pre>
  * verdicts = openDay archivedDay (precedingDefaultCount verdict)*
  * </pre>
  */
 public final class VerdictWriter {
+  /** See {@link #getLookupOffset}. */
+  public static final int NO_LOOKUP = -1;
+
   private final DuplicateDetector duplicates;
   private final LookupPreloader preloader;
   private final HistoryDays days;
@@ -54,6 +62,15 @@ public final class VerdictWriter {
   private long[] hashes = {};
   // For each request of the window, whether the applied state is known to lack its own key.
   private boolean[] unusedFlags = {};
+
+  private final ScreenedRequests screened = new ScreenedRequests();
+  private @Nullable KeyScreener screener;
+  // The requests that the screener's bounds lack, or -1 once it has the applied state's IDs.
+  private long unboundedCount;
+  // Whether another thread owns the screener, inFlightKeys and latestRequests.
+  private boolean screening;
+  // The number of the last request that was screened. Those after addedCount have no verdict yet.
+  private long screenedCount;
 
   // Of the open entry.
   private final ByteWriter verdicts = new ByteWriter();
@@ -86,16 +103,7 @@ public final class VerdictWriter {
    * be applied between those calls.
    */
   public void startWindow(OrderRequest[] requests, int requestCount) {
-    if (!dayEnds.equals(days.getDayEnds()) || !hasher.equals(duplicates.getHasher())) {
-      hasher = duplicates.getHasher();
-      dayEnds = days.getDayEnds();
-      outdatedCount = addedCount;
-    }
-    if (hashes.length < 2 * requestCount) {
-      hashes = new long[2 * requests.length];
-      unusedFlags = new boolean[requests.length];
-    }
-    duplicates.onAdmission();
+    prepareWindow(requests);
     for (int index = 0; index < requestCount; index++) {
       OrderRequest request = requests[index];
       long ownHash = hashId(request, request.getClientOrderId());
@@ -130,8 +138,8 @@ public final class VerdictWriter {
     verdict.setDefault();
     boolean resolved =
         isStillDefault(ownHash, prefetched)
-            || (resolveOwnId(request, ownHash, unusedFlags[index])
-                && (!needsOriginalLookup(request) || resolveOriginalId(request, originalHash)));
+            || (resolveOwnKey(request, ownHash, unusedFlags[index])
+                && (!needsOriginalLookup(request) || resolveOriginalKey(request, originalHash)));
     if (!resolved) {
       return false;
     }
@@ -142,6 +150,9 @@ public final class VerdictWriter {
     }
     latestRequests.addRequest(request);
     addedCount++;
+    if (screener != null) {
+      screener.getBounds().addRequest(request);
+    }
     if (!verdict.hasOwnUse(OwnUse.REPEAT)) {
       addKeys(request, ownHash, originalHash);
     } else {
@@ -174,17 +185,12 @@ public final class VerdictWriter {
     if (prefetched.getCount() == 0 && !prefetchedQueues.contains(prefetched)) {
       prefetchedQueues.add(prefetched);
     }
-    // Most requests whose own ID is not known to be new are repeats, whose original does not
-    // matter.
     boolean hasDefaultVerdict =
-        !hasKnownCarrier(hashes[2 * index])
-            && (unusedFlags[index]
-                || (duplicates.resolveOwnId(request, Caller.PREFETCH, verdict)
-                    && verdict.hasOwnUse(OwnUse.NEW)))
-            && (!needsOriginalLookup(request)
-                || (!hasKnownCarrier(hashes[2 * index + 1])
-                    && duplicates.findOriginalUse(request, Caller.PREFETCH) == OriginalUse.USED
-                    && dayEnds.isOfOpenDay(request)));
+        prefetchIds(
+            request,
+            unusedFlags[index],
+            inFlightKeys.getCarrier(hashes[2 * index]),
+            inFlightKeys.getCarrier(hashes[2 * index + 1]));
     prefetched.addRequest(appliedCount, hasDefaultVerdict);
   }
 
@@ -206,6 +212,116 @@ public final class VerdictWriter {
   /** Returns a count that rises whenever all searches are forgotten, as at the close of a day. */
   public long getSearchDiscardCount() {
     return duplicates.getSearchDiscardCount();
+  }
+
+  /**
+   * Starts to maintain what a screener needs, and returns whether it has that yet. It retains more
+   * requests, to which cancels can refer. Idempotent.
+   */
+  public boolean enableScreening() {
+    if (screener == null && referencesEnabled) {
+      screener = new KeyScreener(inFlightKeys, latestRequests, screened, hasher, maxDistance);
+      unboundedCount = addedCount;
+    }
+    if (screener != null && unboundedCount >= 0 && appliedCount >= unboundedCount) {
+      screener.setAppliedIds(duplicates.captureHighestIds());
+      unboundedCount = -1;
+    }
+    checkDays();
+    // An earlier request can have a key under another hasher, or be a repeat that adds none.
+    return screener != null && unboundedCount < 0 && appliedCount >= outdatedCount;
+  }
+
+  /** Every screened request must have its verdict. */
+  public void disableScreening() {
+    screener = null;
+  }
+
+  /**
+   * Returns the screener for the next requests, at most {@code requestCount}. {@link
+   * #enableScreening} must just have returned true. Until {@link #finishScreening}, only {@link
+   * #onEntryApplied} and {@link #discardPrefetches} may be called.
+   */
+  public KeyScreener startScreening(int requestCount) {
+    KeyScreener started = Objects.requireNonNull(screener);
+    releaseRequests();
+    latestRequests.reserveRequests(requestCount);
+    started.startRequests(addedCount, hasher, dayEnds);
+    screening = true;
+    return started;
+  }
+
+  /** The screened requests must get their verdicts before any other is added. */
+  public void finishScreening() {
+    screening = false;
+    screenedCount = Objects.requireNonNull(screener).getRequestCount();
+    duplicates.onAdmission();
+  }
+
+  /** Returns the number of requests that have a verdict. */
+  public long getAddedCount() {
+    return addedCount;
+  }
+
+  /**
+   * Returns the record offset of a screened request that needs a lookup, or {@link #NO_LOOKUP} if
+   * fewer of the first {@code endCount} requests need one.
+   *
+   * @param index counts the lookups that {@link #addLookups} has not finished
+   */
+  public int getLookupOffset(int index, long endCount) {
+    long number = screened.getLookupField(index, ScreenedRequests.NUMBER);
+    return number <= Math.min(endCount, screenedCount)
+        ? (int) screened.getLookupField(index, ScreenedRequests.RECORD_OFFSET)
+        : NO_LOOKUP;
+  }
+
+  /**
+   * Adds the verdicts through those of the next lookups, whose requests are given. Returns false if
+   * one of them waits for a search.
+   */
+  public boolean addLookups(OrderRequest[] requests, int lookupCount) {
+    startLookups(requests, lookupCount);
+    for (int index = 0; index < lookupCount; index++) {
+      addScreenedRequests(screened.getLookupField(0, ScreenedRequests.NUMBER) - 1);
+      if (!resolveLookup(requests[index], unusedFlags[index])) {
+        return false;
+      }
+      screened.removeLookup();
+      duplicates.releaseSearches(requests[index]);
+      addedCount++;
+      if (verdict.hasOwnUse(OwnUse.REPEAT)) {
+        retention.onRetry();
+      }
+      writeVerdict();
+    }
+    return true;
+  }
+
+  /** Queues the searches that the lookups from {@code firstIndex} on will probably need. */
+  public void prefetchLookups(OrderRequest[] requests, int firstIndex, int lookupCount) {
+    startLookups(requests, lookupCount);
+    for (int index = 0; index < lookupCount; index++) {
+      prefetchIds(
+          requests[index],
+          unusedFlags[index],
+          screened.getLookupField(firstIndex + index, ScreenedRequests.OWN_CARRIER),
+          screened.getLookupField(firstIndex + index, ScreenedRequests.ORIGINAL_CARRIER));
+    }
+  }
+
+  /** Adds the verdicts of the first {@code endCount} requests, none of which needs a lookup. */
+  public void addScreenedRequests(long endCount) {
+    while (screened.getReferenceNumber() <= endCount) {
+      defaultCount += (int) (screened.getReferenceNumber() - 1 - addedCount);
+      addedCount = screened.getReferenceNumber();
+      verdict.setOwnUse(OwnUse.NEW);
+      verdict.setOriginalUse(OriginalUse.REFERENCE);
+      verdict.distance = screened.removeReference();
+      writeVerdict();
+    }
+    defaultCount += (int) (endCount - addedCount);
+    addedCount = endCount;
   }
 
   /** Returns the size of the open entry's verdicts. */
@@ -230,11 +346,19 @@ public final class VerdictWriter {
     duplicates.setTime(timeUs);
     retention.onEntryApplied(timeUs, appliedCount);
     long expiredCount = retention.getExpiredCount();
-    latestRequests.releaseRequests(expiredCount);
     RecentResults results = duplicates.getRecentResults();
     for (long number = Math.max(earlierCount, expiredCount) + 1; number <= appliedCount; number++) {
       latestRequests.setResult(number, results.getResult(appliedCount + 1 - number));
     }
+    if (!screening) {
+      releaseRequests();
+    }
+  }
+
+  private void releaseRequests() {
+    long expiredCount =
+        Math.min(retention.getExpiredCount(), appliedCount - (screener == null ? 0 : maxDistance / 2));
+    latestRequests.releaseRequests(expiredCount);
     // The keys since a prefetch show whether its result is outdated.
     long unneededCount = appliedCount;
     for (int index = prefetchedQueues.size() - 1; index >= 0; index--) {
@@ -246,7 +370,69 @@ public final class VerdictWriter {
       }
     }
     unneededCount = Math.max(unneededCount, appliedCount - maxDistance);
-    inFlightKeys.releaseRequests(Math.min(unneededCount, expiredCount), addedCount);
+    inFlightKeys.releaseRequests(Math.min(unneededCount, expiredCount), getKeyedCount());
+  }
+
+  /** Returns the number of requests whose keys have been added. */
+  private long getKeyedCount() {
+    return Math.max(addedCount, screenedCount);
+  }
+
+  private void checkDays() {
+    if (!dayEnds.equals(days.getDayEnds()) || !hasher.equals(duplicates.getHasher())) {
+      hasher = duplicates.getHasher();
+      dayEnds = days.getDayEnds();
+      outdatedCount = getKeyedCount();
+    }
+  }
+
+  private void prepareWindow(OrderRequest[] requests) {
+    checkDays();
+    if (unusedFlags.length < requests.length) {
+      hashes = new long[2 * requests.length];
+      unusedFlags = new boolean[requests.length];
+    }
+    duplicates.onAdmission();
+  }
+
+  private void startLookups(OrderRequest[] requests, int lookupCount) {
+    prepareWindow(requests);
+    preloader.listCounters(requests, lookupCount);
+    preloader.findUnusedIds(requests, lookupCount, unusedFlags);
+  }
+
+  /** Sets {@link #verdict} for the first lookup, or returns false if that waits for a search. */
+  private boolean resolveLookup(OrderRequest request, boolean isUnused) {
+    if (appliedCount < outdatedCount) {
+      verdict.setUnresolved();
+      return true;
+    }
+    verdict.setDefault();
+    return resolveOwnId(
+            request,
+            screened.getLookupField(0, ScreenedRequests.OWN_USER),
+            screened.getLookupField(0, ScreenedRequests.OWN_CARRIER),
+            isUnused)
+        && (!needsOriginalLookup(request)
+            || resolveOriginalId(
+                request,
+                screened.getLookupField(0, ScreenedRequests.ORIGINAL_USER),
+                screened.getLookupField(0, ScreenedRequests.ORIGINAL_CARRIER)));
+  }
+
+  /** Queues the searches for the request's IDs, and returns whether it has the default verdict. */
+  private boolean prefetchIds(
+      OrderRequest request, boolean isUnused, long ownCarrier, long originalCarrier) {
+    // Most requests whose own ID is not known to be new are repeats, whose original does not
+    // matter.
+    return !isKnownCarrier(ownCarrier)
+        && (isUnused
+            || (duplicates.resolveOwnId(request, Caller.PREFETCH, verdict)
+                && verdict.hasOwnUse(OwnUse.NEW)))
+        && (!needsOriginalLookup(request)
+            || (!isKnownCarrier(originalCarrier)
+                && duplicates.findOriginalUse(request, Caller.PREFETCH) == OriginalUse.USED
+                && dayEnds.isOfOpenDay(request)));
   }
 
   /** Returns whether the request's prefetch found the default verdict, and that still holds. */
@@ -257,13 +443,21 @@ public final class VerdictWriter {
         && count >= inFlightKeys.getUser(ownHash);
   }
 
-  /** Sets the own use of the default {@link #verdict}, or returns false if the request waits. */
-  private boolean resolveOwnId(OrderRequest request, long hash, boolean isUnused) {
+  private boolean resolveOwnKey(OrderRequest request, long hash, boolean isUnused) {
     long user = inFlightKeys.getUser(hash);
+    return (user == InFlightKeys.NO_REQUEST && isUnused)
+        || resolveOwnId(request, user, inFlightKeys.getCarrier(hash), isUnused);
+  }
+
+  private boolean resolveOriginalKey(OrderRequest request, long hash) {
+    return resolveOriginalId(request, inFlightKeys.getUser(hash), inFlightKeys.getCarrier(hash));
+  }
+
+  /** Sets the own use of the default {@link #verdict}, or returns false if the request waits. */
+  private boolean resolveOwnId(OrderRequest request, long user, long carrier, boolean isUnused) {
     if (user == InFlightKeys.NO_REQUEST) {
       return isUnused || duplicates.resolveOwnId(request, Caller.ADMISSION, verdict);
     }
-    long carrier = inFlightKeys.getCarrier(hash);
     if (hasResult(carrier) && latestRequests.isEqual(carrier, request)) {
       verdict.setEqualRepeat(request, latestRequests.getResult(carrier), dayEnds);
       return true;
@@ -287,13 +481,11 @@ public final class VerdictWriter {
   }
 
   /** As {@link #resolveOwnId}, for the original use. */
-  private boolean resolveOriginalId(OrderRequest request, long hash) {
+  private boolean resolveOriginalId(OrderRequest request, long user, long carrier) {
     if (verdict.hasOwnUse(OwnUse.REPEAT) || verdict.hasOwnUse(OwnUse.REFERENCE)) {
       verdict.setOriginalUse(OriginalUse.UNRESOLVED);
       return true;
     }
-    long user = inFlightKeys.getUser(hash);
-    long carrier = inFlightKeys.getCarrier(hash);
     boolean ofOpenDay = days.getDayEnds().isOfOpenDay(request);
     ClientOrderId id = request.getOriginalClientOrderId();
     if (ofOpenDay && hasResult(carrier) && latestRequests.hasOwnKey(carrier, request, id)) {
@@ -331,8 +523,7 @@ public final class VerdictWriter {
     return number > outdatedCount && latestRequests.getResult(number) != RecentResults.NO_RESULT;
   }
 
-  private boolean hasKnownCarrier(long hash) {
-    long carrier = inFlightKeys.getCarrier(hash);
+  private boolean isKnownCarrier(long carrier) {
     return carrier > appliedCount || hasResult(carrier);
   }
 
@@ -344,9 +535,13 @@ public final class VerdictWriter {
     return referencesEnabled && getDistance(carrier) <= maxDistance;
   }
 
-  /** An older use could have left memory when the replicas look for it. */
+  /**
+   * An older use could have left memory when the replicas look for it. A screened request cannot
+   * wait for that use, which may be in its own entry.
+   */
   private boolean canLeaveUnresolved(long user, long carrier) {
-    return getDistance(carrier > appliedCount ? carrier : user) <= maxUnresolvedDistance;
+    return addedCount < screenedCount
+        || getDistance(carrier > appliedCount ? carrier : user) <= maxUnresolvedDistance;
   }
 
   private boolean needsOriginalLookup(OrderRequest request) {

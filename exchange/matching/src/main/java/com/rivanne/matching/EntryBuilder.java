@@ -12,6 +12,7 @@ import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.matching.entry.RequestRowWriter;
 import com.rivanne.protocol.OrderRequest;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch has too few requests for their cache misses to overlap, so a window can span several:
  * call {@link #clearWindow}, {@link #readRecords} for each batch, {@link #startWindow}, and {@link
  * #addWindowRecords} for each batch. No shard of the loop may apply an entry in between.
+ *
+ * <p>Alternatively, another thread prepares several entries: call {@link #enableDrafts}, {@link
+ * #startDraft}, {@link #releaseDraft} and {@link #acquireDraft}, and then {@link #openDraftEntry}
+ * and {@link #takeEntry} for each. No records may be added or prefetched in between.
  */
 public final class EntryBuilder {
+  public static final int NO_DRAFT_ENTRY = -1;
+
   private final ShardHistory history;
   private final Markets markets;
   private final BookPreloader bookPreloader;
@@ -33,7 +40,17 @@ public final class EntryBuilder {
   private final ByteWriter takenEntry = new ByteWriter();
   private final ShardComponents shard;
   private final PrefetchedRequests nonePrefetched = new PrefetchedRequests();
+  private final ByteReader lookupReader = new ByteReader();
   private int recordByteCount;
+
+  // Null while drafts are disabled.
+  private @Nullable EntryDraft draft;
+  private int nextDraftEntry;
+  // The verdicts' count at the end of the last draft entry that was opened.
+  private long draftedCount;
+  // Null unless the open entry is one of the draft's.
+  private EntryDraft.@Nullable Entry openDraftEntry;
+  private boolean draftPrefetched;
 
   EntryBuilder(
       ShardComponents shard,
@@ -51,7 +68,7 @@ public final class EntryBuilder {
   }
 
   public boolean isEmpty() {
-    return rows.isEmpty();
+    return recordByteCount == 0;
   }
 
   /** Returns the size of the open entry's verdicts, and of its records as they were offered. */
@@ -92,23 +109,12 @@ public final class EntryBuilder {
    *     decoded would stop every replica
    */
   public int readRecords(ByteReader batch, int recordCount, int maxCount) {
-    int firstIndex = window.getCount();
-    window.appendRecords(batch, maxCount);
-    int readCount = window.getCount() - firstIndex;
-    if (batch.hasRemaining() ? readCount >= recordCount : readCount != recordCount) {
-      window.truncate(firstIndex);
-      throw new MalformedDataException(
-          "batch has %d records and %d more bytes, expected %d records"
-              .formatted(readCount, batch.getRemaining(), recordCount));
-    }
-    return readCount;
+    return window.appendBatch(batch, recordCount, maxCount);
   }
 
   /** Prepares the lookups of the window, whose first {@code prefetchedCount} are prefetched. */
   public void startWindow(int prefetchedCount) {
-    if (shard.getRules().hasVerdictReferences()) {
-      verdicts.enableReferences();
-    }
+    enableReferences();
     rows.preloadAliases(window.getRecords(), window.getCount());
     verdicts.startWindow(window.getRequests(), window.getCount());
     if (prefetchedCount < window.getCount()) {
@@ -177,6 +183,66 @@ public final class EntryBuilder {
     verdicts.startPrefetches();
   }
 
+  /** Returns whether a draft can start now. It can after the entries in flight at the first call. */
+  public boolean enableDrafts() {
+    enableReferences();
+    return verdicts.enableScreening() && isEmpty();
+  }
+
+  /** Frees the memory of drafts, none of which may have an entry left. */
+  public void disableDrafts() {
+    verdicts.disableScreening();
+    draft = null;
+  }
+
+  /** Returns an empty draft. {@link #enableDrafts} must just have returned true. */
+  public EntryDraft startDraft(int targetEntryBytes) {
+    if (draft == null) {
+      draft = new EntryDraft(rows);
+    }
+    draft.clear(targetEntryBytes);
+    return draft;
+  }
+
+  /** Gives the filled draft to the thread that will call {@link EntryDraft#prepareEntries}. */
+  public void releaseDraft() {
+    getDraft().setScreener(verdicts.startScreening(getDraft().getRecordCount()));
+  }
+
+  /** Takes the prepared draft back. */
+  public void acquireDraft() {
+    verdicts.finishScreening();
+    nextDraftEntry = 0;
+    draftedCount = verdicts.getAddedCount();
+    draftPrefetched = false;
+  }
+
+  /** Returns whether the acquired draft has an entry that was not opened. */
+  public boolean hasDraftEntries() {
+    return nextDraftEntry < getDraft().getEntries().size();
+  }
+
+  /**
+   * Makes the draft's next entry the open one, and returns the index after that of its last batch.
+   * Returns {@link #NO_DRAFT_ENTRY} if the call must be repeated after a search has finished.
+   */
+  public int openDraftEntry() {
+    EntryDraft.Entry entry = getDraft().getEntries().get(nextDraftEntry);
+    long endCount = draftedCount + entry.recordCount();
+    while (readLookups(0, endCount)) {
+      if (!verdicts.addLookups(window.getRequests(), window.getCount())) {
+        prefetchLookups();
+        return NO_DRAFT_ENTRY;
+      }
+    }
+    verdicts.addScreenedRequests(endCount);
+    draftedCount = endCount;
+    nextDraftEntry++;
+    openDraftEntry = entry;
+    recordByteCount = entry.recordBytes();
+    return entry.endBatch();
+  }
+
   /** Returns a count that rises whenever all prefetched records have lost their searches. */
   public long getSearchDiscardCount() {
     return verdicts.getSearchDiscardCount();
@@ -193,7 +259,13 @@ public final class EntryBuilder {
    */
   public ByteWriter takeEntry(long fillEpoch, boolean diskFull, long timeUs) {
     takenEntry.clear();
-    ShardEntries.writeResolvedRequests(takenEntry, verdicts, rows, fillEpoch, diskFull, timeUs);
+    ShardEntries.beginResolvedRequests(takenEntry, verdicts, fillEpoch, diskFull, timeUs);
+    if (openDraftEntry == null) {
+      rows.finishRows(takenEntry);
+    } else {
+      getDraft().writeRows(openDraftEntry, takenEntry);
+      openDraftEntry = null;
+    }
     recordByteCount = 0;
     return takenEntry;
   }
@@ -201,6 +273,47 @@ public final class EntryBuilder {
   /** Notes that the oldest result of {@link #takeEntry} has been applied. */
   public void onEntryApplied() {
     verdicts.onEntryApplied(history.getTimeUs());
+  }
+
+  private void enableReferences() {
+    if (shard.getRules().hasVerdictReferences()) {
+      verdicts.enableReferences();
+    }
+  }
+
+  private EntryDraft getDraft() {
+    return Objects.requireNonNull(draft);
+  }
+
+  /** Fills the window with the draft's lookups from {@code firstIndex} on, if there are any. */
+  private boolean readLookups(int firstIndex, long endCount) {
+    ByteWriter records = getDraft().getRecords();
+    lookupReader.wrap(records.getArray(), 0, records.getLength());
+    clearWindow();
+    while (window.getCount() < RecordWindow.CAPACITY) {
+      int offset = verdicts.getLookupOffset(firstIndex + window.getCount(), endCount);
+      if (offset == VerdictWriter.NO_LOOKUP) {
+        break;
+      }
+      lookupReader.setPosition(offset);
+      window.appendRecords(lookupReader, 1);
+    }
+    bookPreloader.preloadNamedOrders(window.getRequests(), window.getCount());
+    return window.getCount() > 0;
+  }
+
+  /** Starts the draft's later searches together, or each would delay it in turn. */
+  private void prefetchLookups() {
+    if (draftPrefetched) {
+      return;
+    }
+    draftPrefetched = true;
+    for (int index = 1;
+        verdicts.canPrefetch() && readLookups(index, Long.MAX_VALUE);
+        index += window.getCount()) {
+      verdicts.prefetchLookups(window.getRequests(), index, window.getCount());
+    }
+    verdicts.startPrefetches();
   }
 
   private boolean isOriginalLive(OrderRequest request) {

@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.entry.RequestRowReader;
 import com.rivanne.matching.entry.StreamAliases;
 import com.rivanne.protocol.OrderRequest;
@@ -47,6 +48,26 @@ public final class RecordWindow {
     count = index;
   }
 
+  /**
+   * As {@link #appendRecords}, and returns their number.
+   *
+   * @param recordCount the number of records that remain in {@code batch}
+   * @throws MalformedDataException without appending any; in the log, a record that cannot be
+   *     decoded would stop every replica
+   */
+  int appendBatch(ByteReader batch, int recordCount, int maxCount) {
+    int firstIndex = count;
+    appendRecords(batch, maxCount);
+    int readCount = count - firstIndex;
+    if (batch.hasRemaining() ? readCount >= recordCount : readCount != recordCount) {
+      count = firstIndex;
+      throw new MalformedDataException(
+          "batch has %d records and %d more bytes, expected %d records"
+              .formatted(readCount, batch.getRemaining(), recordCount));
+    }
+    return readCount;
+  }
+
   /** Keeps only the first {@code newCount} records. */
   void truncate(int newCount) {
     count = newCount;
@@ -79,6 +100,11 @@ public final class RecordWindow {
   /** Returns the position in its entry or batch at which a record starts. */
   int getOffset(int index) {
     return offsets[index];
+  }
+
+  /** Returns an array of {@link #getOffset}. */
+  int[] getOffsets() {
+    return offsets;
   }
 
   int getEndOffset(int index) {

@@ -12,7 +12,6 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.history.VerdictWriter;
 import com.rivanne.history.index.HashKey;
-import com.rivanne.matching.entry.RequestRowWriter;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.Timestamps;
 import java.util.List;
@@ -110,11 +109,10 @@ public final class ShardEntries {
     return entry.toByteArray();
   }
 
-  /** As {@link #encodeRequests}, for the open entry of both writers, which this finishes. */
-  static void writeResolvedRequests(
+  /** As {@link #encodeRequests}, for the open entry of {@code verdicts}. Its rows must follow. */
+  static void beginResolvedRequests(
       ByteWriter entry,
       VerdictWriter verdicts,
-      RequestRowWriter rows,
       long fillEpoch,
       boolean diskFull,
       long timeUs) {
@@ -123,7 +121,6 @@ public final class ShardEntries {
     entry.writeByte(Type.VERDICTS.ordinal());
     verdicts.finishEntry(entry);
     beginRequests(entry, Type.REQUEST_ROWS, fillEpoch, diskFull);
-    rows.finishRows(entry);
   }
 
   private static void beginRequests(ByteWriter entry, Type type, long fillEpoch, boolean diskFull) {

@@ -42,12 +42,25 @@ class VerdictEquivalenceTest {
   private SplittableRandom random;
   private boolean drawsExtensions;
   private final List<Long> resultValues = new ArrayList<>(List.of(1L));
+  private boolean usesDrafts;
+  // Null unless a draft has entries that were not proposed.
+  private @Nullable EntryDraft draft;
+  private DraftStage draftStage = DraftStage.RELEASED;
+  private final List<byte[]> draftedBatches = new ArrayList<>();
+  private int proposedBatchCount;
+  private int draftEntryCount;
   private int closedDay;
   private int archivedDay;
 
   /** {@code withVerdicts} is null unless the entry has requests. */
   @SuppressWarnings("ArrayRecordComponent")
   private record LogEntry(byte[] withoutVerdicts, byte @Nullable [] withVerdicts) {}
+
+  private enum DraftStage {
+    RELEASED,
+    PREPARED,
+    ACQUIRED
+  }
 
   private static final class Channel {
     final List<byte[]> records = new ArrayList<>();
@@ -73,11 +86,28 @@ class VerdictEquivalenceTest {
     runSteps(seed);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldGiveTheSameResultsToDraftedRequests(int seed) {
+    usesDrafts = true;
+    drawsExtensions = seed % 2 == 0;
+    proposeEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
+    applyEntries(1);
+    runSteps(seed);
+    assertThat(draftEntryCount).isGreaterThan(STEP_COUNT / 100);
+  }
+
   private void runSteps(int seed) {
     random = new SplittableRandom(seed);
     for (int step = 0; step < STEP_COUNT; step++) {
       Channel channel = channels.get(random.nextInt(channels.size()));
-      switch (random.nextInt(16)) {
+      int action = random.nextInt(16);
+      boolean needsBuilder = (action >= 6 && action <= 10) || action == 13;
+      if (usesDrafts && needsBuilder && (draft != null || tryStartDraft(channel))) {
+        advanceDraft();
+        continue;
+      }
+      switch (action) {
         case 0, 1, 2, 3, 4, 5 -> sendRequest(channel);
         case 6, 7 -> prefetchRecords(channel);
         case 8, 9, 10 -> admitRecords(channel);
@@ -86,6 +116,10 @@ class VerdictEquivalenceTest {
         case 14 -> applyEntries(random.nextInt(4));
         default -> runRareStep();
       }
+    }
+    while (draft != null) {
+      leader.runSearches();
+      advanceDraft();
     }
     proposeRequests();
     applyEntries(Integer.MAX_VALUE);
@@ -159,6 +193,60 @@ class VerdictEquivalenceTest {
         return;
       }
       openRecords.writeBytes(channel.records.removeFirst());
+    }
+  }
+
+  private boolean tryStartDraft(Channel channel) {
+    EntryBuilder builder = leader.getBuilder();
+    if (random.nextInt(200) == 0) {
+      builder.disableDrafts();
+    }
+    if (!builder.enableDrafts() || channel.records.isEmpty() || random.nextInt(8) == 0) {
+      return false;
+    }
+    // Only the records of a held stream are prefetched, and those are never drafted.
+    channel.prefetched.clear();
+    draft = builder.startDraft(random.nextInt(1, 200));
+    draftedBatches.clear();
+    while (!channel.records.isEmpty()) {
+      List<byte[]> records = channel.records.subList(0, random.nextInt(channel.records.size()) + 1);
+      ByteWriter batch = new ByteWriter();
+      records.forEach(batch::writeBytes);
+      draftedBatches.add(batch.toByteArray());
+      draft.addBatch(0, new ByteReader(draftedBatches.getLast()), records.size());
+      records.clear();
+    }
+    builder.releaseDraft();
+    draftStage = DraftStage.RELEASED;
+    proposedBatchCount = 0;
+    return true;
+  }
+
+  private void advanceDraft() {
+    switch (draftStage) {
+      case RELEASED -> {
+        draft.prepareEntries();
+        draftStage = DraftStage.PREPARED;
+      }
+      case PREPARED -> {
+        leader.getBuilder().acquireDraft();
+        draftStage = DraftStage.ACQUIRED;
+      }
+      case ACQUIRED -> proposeDraftEntry();
+    }
+  }
+
+  private void proposeDraftEntry() {
+    int endBatch = leader.getBuilder().openDraftEntry();
+    if (endBatch == EntryBuilder.NO_DRAFT_ENTRY) {
+      return;
+    }
+    draftedBatches.subList(proposedBatchCount, endBatch).forEach(openRecords::writeBytes);
+    proposedBatchCount = endBatch;
+    draftEntryCount++;
+    proposeRequests();
+    if (!leader.getBuilder().hasDraftEntries()) {
+      draft = null;
     }
   }
 

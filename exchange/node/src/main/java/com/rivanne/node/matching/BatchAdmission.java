@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.RequestBatch;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.EntryBuilder;
+import com.rivanne.matching.EntryDraft;
 import com.rivanne.matching.RecordWindow;
 import com.rivanne.matching.ShardState;
 import com.rivanne.replication.Replica;
@@ -140,6 +141,47 @@ final class BatchAdmission {
     }
   }
 
+  /** Returns whether every queued request may enter the log without waiting for another. */
+  boolean canDraft() {
+    if (paused || !blockedQueues.isEmpty()) {
+      return false;
+    }
+    for (RecordQueue queue : readyQueues) {
+      if (queue.isHeldStream()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Admits whole batches until {@code draft} has {@code targetBytes}. Needs {@link #canDraft}.
+   *
+   * @param channels receives the channel of each source of the draft
+   */
+  void fillDraft(EntryDraft draft, int targetBytes, List<GatewayChannel> channels) {
+    readyQueues.forEach(queue -> channels.add(queue.getChannel()));
+    boolean moved = true;
+    while (moved) {
+      moved = false;
+      for (int source = 0; source < channels.size(); source++) {
+        RecordQueue queue = channels.get(source).getRecords();
+        if (!queue.isEmpty() && draft.getByteCount() < targetBytes) {
+          int requestCount = queue.moveBatch(draft, source);
+          queue.getChannel().getResults().addLoggedRequests(queue.getPositions(), requestCount);
+          // The ready queues keep the order of this round robin.
+          readyQueues.removeFirst();
+          if (!queue.isEmpty()) {
+            readyQueues.add(queue);
+          }
+          moved = true;
+        }
+      }
+    }
+    queuedRequestCount -= draft.getRecordCount();
+    queuedByteCount -= draft.getByteCount();
+  }
+
   /**
    * Starts a window with the first ready queue, and with the following ones that fit whole. A held
    * stream has a window of its own, because its prefetches replace the window.
@@ -170,7 +212,7 @@ final class BatchAdmission {
     builder.startWindow(readyQueues.getFirst().getPrefetchedCount());
   }
 
-  private void closeChannel(GatewayChannel channel, MalformedDataException cause) {
+  void closeChannel(GatewayChannel channel, MalformedDataException cause) {
     removeChannel(channel);
     channel.closeMalformed(cause);
   }

@@ -7,6 +7,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.PrefetchedRequests;
 import com.rivanne.matching.EntryBuilder;
+import com.rivanne.matching.EntryDraft;
 import com.rivanne.matching.RequestFilter;
 import com.rivanne.matching.StreamHolder;
 import org.agrona.collections.LongArrayQueue;
@@ -170,6 +171,21 @@ final class RecordQueue {
     if (readOffset >= getByteCount()) {
       discardReadBytes();
     }
+  }
+
+  /** Moves what is left of the first batch into {@code draft}, and returns its record count. */
+  int moveBatch(EntryDraft draft, int source) {
+    int recordCount = (int) (batchEnds.removeLong() - removedCount);
+    // A batch with a wrong count may have been read beyond its end.
+    int endOffset = (int) Math.max(readOffset, batchEnds.removeLong() - discardedByteCount);
+    draft.addBatch(
+        source, reader.wrap(buffer.getArray(), readOffset, endOffset - readOffset), recordCount);
+    readOffset = endOffset;
+    removedCount += recordCount;
+    if (readOffset >= getByteCount()) {
+      discardReadBytes();
+    }
+    return recordCount;
   }
 
   /** Starts the searches of a held stream's records behind the one that waits. */

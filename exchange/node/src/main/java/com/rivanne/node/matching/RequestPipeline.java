@@ -13,6 +13,7 @@ import com.rivanne.replication.Replica;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -45,6 +46,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private final long term;
   private final DeferredTask proposeTask;
   private final BatchAdmission admission;
+  private final DraftOffloader drafts;
 
   // The entry under construction.
   private final EntryBuilder openEntry;
@@ -86,6 +88,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
 
   RequestPipeline(
       EventLoop loop,
+      List<EventLoop> otherLoops,
       LongSupplier stampClock,
       Activity activity,
       Replica replica,
@@ -100,6 +103,8 @@ final class RequestPipeline implements BatchAdmission.Listener {
     this.ledgerSpaceLow = ledgerSpaceLow;
     this.admission = new BatchAdmission(loop, replica, state, this);
     this.openEntry = admission.getBuilder();
+    this.drafts =
+        new DraftOffloader(loop, otherLoops, config, admission, this, this::proposeEntries);
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
     this.spaceExpiryNs = loop.getStepTimeNs();
@@ -107,7 +112,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
   }
 
   boolean isFull() {
-    return pendingRequestCount + admission.getQueuedRequestCount() >= MAX_PENDING_REQUESTS;
+    return getAdmittedCount() + admission.getQueuedRequestCount() >= MAX_PENDING_REQUESTS;
   }
 
   /** Call periodically. Notices a full disk and the end of a slow majority, which have no event. */
@@ -117,8 +122,14 @@ final class RequestPipeline implements BatchAdmission.Listener {
 
   /** Returns a condition that holds once every request admitted so far is answered. */
   BooleanSupplier captureBacklog() {
-    long admittedRequestCount = answeredRequestCount + pendingRequestCount;
-    return () -> answeredRequestCount >= admittedRequestCount;
+    long admittedRequestCount = answeredRequestCount + getAdmittedCount();
+    // The malformed records of a draft are never answered.
+    return () -> answeredRequestCount >= admittedRequestCount || getAdmittedCount() == 0;
+  }
+
+  /** Returns the number of requests that are admitted and unanswered. */
+  private int getAdmittedCount() {
+    return pendingRequestCount + drafts.getDraftedRequestCount();
   }
 
   BatchAdmission getAdmission() {
@@ -146,6 +157,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
     receivedRequestCount += batch.getRequestCount();
     admission.addBatch(queue, batch, records, loop.getStepTimeNs());
+    drafts.onRequestsReceived(batch.getRequestCount());
     scheduleDueEntry();
   }
 
@@ -234,6 +246,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
   void stop() {
     stopped = true;
     admission.stop();
+    drafts.stop();
   }
 
   /** Returns whether a proposal is overdue while every quorum lacks disk space. */
@@ -277,13 +290,18 @@ final class RequestPipeline implements BatchAdmission.Listener {
   }
 
   private boolean isAdmissionDue() {
-    return (admission.getQueuedRequestCount() > 0 || !openEntry.isEmpty())
+    return !drafts.hasDraft()
+        && (admission.getQueuedRequestCount() > 0 || !openEntry.isEmpty())
         && isEntryDue(admission.getQueuedByteCount() + openEntryBytes);
   }
 
   private void scheduleDueEntry() {
     // A search can finish after the shard has moved to another event loop.
-    if (!stopped && (isAdmissionDue() || !unproposedEntries.isEmpty() || isBlockedByFullDisk())) {
+    if (!stopped
+        && (isAdmissionDue()
+            || drafts.hasPreparedDraft()
+            || !unproposedEntries.isEmpty()
+            || isBlockedByFullDisk())) {
       proposeTask.requestRun();
     }
   }
@@ -292,7 +310,10 @@ final class RequestPipeline implements BatchAdmission.Listener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
-    if (isBlockedByFullDisk()) {
+    while (drafts.tryOpenEntry()) {
+      proposeOpenEntry(openEntry.getLength());
+    }
+    if (isBlockedByFullDisk() && !drafts.hasDraft()) {
       runChannels.forEach(channel -> channel.getResults().abandonLoggedRequests(loop.getTimeNs()));
       admission.fillEntry(config.targetEntryBytes(), Space.EXHAUSTED);
       return;
@@ -302,16 +323,23 @@ final class RequestPipeline implements BatchAdmission.Listener {
         loop.execute(this::scheduleDueEntry);
         return;
       }
+      if (getSpace() == Space.AVAILABLE && drafts.tryStartDraft()) {
+        return;
+      }
       admission.fillEntry(config.targetEntryBytes(), getSpace());
       openEntryBytes = openEntry.getLength();
       if (openEntry.isEmpty() || !isEntryDue(openEntryBytes)) {
         return;
       }
-      int unpackedBytes = openEntryBytes;
-      ByteWriter entry = takeOpenEntry();
-      if (!tryPropose(entry.getArray(), entry.getLength(), unpackedBytes)) {
-        unproposedEntries.add(new QueuedEntry(entry.toByteArray(), unpackedBytes));
-      }
+      proposeOpenEntry(openEntryBytes);
+    }
+  }
+
+  private void proposeOpenEntry(int unpackedBytes) {
+    ByteWriter entry = takeOpenEntry();
+    if (!unproposedEntries.isEmpty()
+        || !tryPropose(entry.getArray(), entry.getLength(), unpackedBytes)) {
+      unproposedEntries.add(new QueuedEntry(entry.toByteArray(), unpackedBytes));
     }
   }
 

@@ -59,6 +59,7 @@ final class ShardLeader {
     this.pipeline =
         new RequestPipeline(
             loop,
+            context.shardService().getOtherLoops(),
             context::getStampTimeUs,
             context.activity(),
             replica,

@@ -21,6 +21,7 @@ import com.rivanne.node.control.SessionPresence;
 import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
+import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.OffloadableConnection;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -56,6 +57,11 @@ final class ShardService {
 
   ConnectionHandler acceptLink(OffloadableConnection connection) {
     return new Link(connection);
+  }
+
+  /** Returns the node's event loops but this one. */
+  List<EventLoop> getOtherLoops() {
+    return offloader.getOtherLoops();
   }
 
   ReportRouter getReportRouter() {

@@ -27,6 +27,10 @@ final class SocketOffloader {
     sampleTimeNs = loop.getTimeNs();
   }
 
+  List<EventLoop> getOtherLoops() {
+    return otherLoops;
+  }
+
   /**
    * Call periodically. The loop's busiest shard has received {@code requestCount} requests since
    * the previous call.

@@ -1,0 +1,174 @@
+package com.rivanne.history;
+
+import static com.rivanne.history.InFlightKeys.NO_REQUEST;
+
+import com.rivanne.history.index.MemoryKeyHasher;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a leader's duplicate detection that reads no applied state, so that another thread
+ * can run it while the shard applies entries. It adds each request to the tables of the requests in
+ * flight, decides those with a rising ID that name no order or a recent one, and lists the others
+ * for the {@link VerdictWriter}.
+ *
+ * <p>One thread owns it and those tables from {@link VerdictWriter#startScreening} to {@link
+ * VerdictWriter#finishScreening}, and the shard's event loop at all other times.
+ */
+public final class KeyScreener {
+  private final InFlightKeys inFlightKeys;
+  private final LatestRequests latestRequests;
+  private final ScreenedRequests screened;
+  private final int maxDistance;
+  private final IdBounds bounds = new IdBounds();
+  // The applied state's highest IDs, until the bounds include them.
+  private @Nullable Supplier<FirmIdTable> appliedIds;
+  private MemoryKeyHasher hasher;
+  private DayEnds dayEnds = DayEnds.NONE;
+  private long requestCount;
+
+  // For each request of the window: the hashes of its keys, and the arguments of preloadBounds.
+  private long[] hashes = {};
+  private long[] originalHashes = {};
+  private int[] firms = {};
+  private int[] textFirms = {};
+  private int originalIndex;
+
+  // Only written, so that the compiler cannot remove the loads that preload.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
+
+  KeyScreener(
+      InFlightKeys inFlightKeys,
+      LatestRequests latestRequests,
+      ScreenedRequests screened,
+      MemoryKeyHasher hasher,
+      int maxDistance) {
+    this.inFlightKeys = inFlightKeys;
+    this.latestRequests = latestRequests;
+    this.screened = screened;
+    this.hasher = hasher;
+    this.maxDistance = maxDistance;
+  }
+
+  /** The bounds must get every request that is admitted without this screener. */
+  IdBounds getBounds() {
+    return bounds;
+  }
+
+  /** {@code highestIds} must cover all requests that the bounds have not got. */
+  void setAppliedIds(Supplier<FirmIdTable> highestIds) {
+    appliedIds = highestIds;
+  }
+
+  /** Makes the next request follow {@code addedCount} earlier ones. */
+  void startRequests(long addedCount, MemoryKeyHasher newHasher, DayEnds newDayEnds) {
+    requestCount = addedCount;
+    hasher = newHasher;
+    dayEnds = newDayEnds;
+    screened.clear();
+  }
+
+  /** Returns the number of the last request that was screened. */
+  long getRequestCount() {
+    return requestCount;
+  }
+
+  /**
+   * Screens the next {@code count} requests of the log.
+   *
+   * @param recordOffsets for each request, what {@link VerdictWriter#getLookupOffset} will return
+   */
+  public void screenRequests(OrderRequest[] requests, int[] recordOffsets, int count) {
+    if (appliedIds != null) {
+      bounds.addTable(appliedIds.get());
+      appliedIds = null;
+    }
+    preloadWindow(requests, count);
+    originalIndex = 0;
+    for (int index = 0; index < count; index++) {
+      OrderRequest request = requests[index];
+      boolean rising = bounds.raiseBound(request.getFirm(), request.getClientOrderId());
+      if (rising && !request.hasOriginalId()) {
+        addRequest(request, hashes[index], requestCount + 1);
+      } else {
+        screenOtherRequest(request, hashes[index], rising, recordOffsets[index]);
+      }
+    }
+  }
+
+  private void preloadWindow(OrderRequest[] requests, int count) {
+    if (hashes.length < count) {
+      hashes = new long[requests.length];
+      originalHashes = new long[requests.length];
+      firms = new int[requests.length];
+      textFirms = new int[requests.length];
+    }
+    int originalCount = 0;
+    for (int index = 0; index < count; index++) {
+      OrderRequest request = requests[index];
+      ClientOrderId id = request.getClientOrderId();
+      hashes[index] = hasher.hashKey(request.getFirm(), request.getInstrumentId(), id);
+      firms[index] = request.getFirm();
+      textFirms[index] = request.getFirm() & (-id.getTextLength() >> (Integer.SIZE - 1));
+      originalHashes[originalCount] = index;
+      originalCount += request.countOriginalIds();
+    }
+    for (int index = 0; index < originalCount; index++) {
+      OrderRequest request = requests[(int) originalHashes[index]];
+      originalHashes[index] =
+          hasher.hashKey(
+              request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
+    }
+    inFlightKeys.preloadHashes(originalHashes, originalCount);
+    inFlightKeys.preloadHashes(hashes, count);
+    loadSink = bounds.preloadBounds(firms, textFirms, count);
+    for (int index = 0; index < originalCount; index++) {
+      latestRequests.preloadRequest(inFlightKeys.guessUser(originalHashes[index]));
+    }
+  }
+
+  private void screenOtherRequest(
+      OrderRequest request, long ownHash, boolean rising, int recordOffset) {
+    long number = requestCount + 1;
+    long ownUser = rising ? NO_REQUEST : inFlightKeys.getUser(ownHash);
+    long ownCarrier = ownUser == NO_REQUEST ? NO_REQUEST : inFlightKeys.getCarrier(ownHash);
+    // A repeat has no result of its own to refer to.
+    boolean repeatsCarrier = isRetained(ownCarrier) && latestRequests.isEqual(ownCarrier, request);
+    if (!request.hasOriginalId()) {
+      screened.addLookup(number, recordOffset, ownUser, ownCarrier, NO_REQUEST, NO_REQUEST);
+      addRequest(request, ownHash, repeatsCarrier ? ownCarrier : number);
+      return;
+    }
+    ClientOrderId originalId = request.getOriginalClientOrderId();
+    long originalHash = originalHashes[originalIndex++];
+    long carrier = inFlightKeys.getCarrier(originalHash);
+    bounds.raiseBound(request.getFirm(), originalId);
+    if (rising
+        && isRetained(carrier)
+        && number - carrier <= maxDistance
+        && dayEnds.isOfOpenDay(request)
+        && latestRequests.hasOwnKey(carrier, request, originalId)) {
+      screened.addReference(number, number - carrier);
+    } else {
+      long user = inFlightKeys.getUser(originalHash);
+      screened.addLookup(number, recordOffset, ownUser, ownCarrier, user, carrier);
+    }
+    addRequest(request, ownHash, repeatsCarrier ? ownCarrier : number);
+    if (request.getAction() == Action.CANCEL) {
+      inFlightKeys.addKey(originalHash, number, carrier);
+    }
+  }
+
+  private void addRequest(OrderRequest request, long ownHash, long carrier) {
+    latestRequests.addRequest(request);
+    inFlightKeys.addKey(ownHash, ++requestCount, carrier);
+  }
+
+  private boolean isRetained(long number) {
+    return number > latestRequests.getReleasedCount();
+  }
+}

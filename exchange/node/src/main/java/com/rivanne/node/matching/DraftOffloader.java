@@ -1,0 +1,209 @@
+package com.rivanne.node.matching;
+
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.matching.EntryBuilder;
+import com.rivanne.matching.EntryDraft;
+import com.rivanne.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the node's other event loops prepare a hot leader's entries, one {@link EntryDraft} at a
+ * time. Each draft is offered to all of them, and the first to arrive takes it, so a stalled or
+ * busy loop delays nothing. Owned by the shard's event loop. See
+ * journal/decisions/performance/entry-drafts.md.
+ *
+ * <p>A shard is hot for half a second after it has received the offloading rate for 10 ms, or half
+ * of that rate with a backlog of 16 entries. It then drafts whenever a whole entry is queued,
+ * unless a stream is held or the storage is short of space.
+ */
+final class DraftOffloader {
+  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long HOT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MIN_BACKLOG_ENTRY_COUNT = 16;
+  // Bounds the time for which a draft keeps another loop from its shards: about 3 ms.
+  private static final int MAX_DRAFT_ENTRY_COUNT = 10;
+  // A search delays all of a draft's streams. After a longer one, streams can be held again for
+  // a multiple of its duration, so that one firm's cold retries delay the others only rarely.
+  private static final long MAX_SEARCH_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final int PAUSE_PER_SEARCH_WAIT = 8;
+
+  private final EventLoop loop;
+  // The one that took the last draft has the tables in its CPU cache, so it is first.
+  private final List<EventLoop> otherLoops;
+  private final MatchingConfig config;
+  private final BatchAdmission admission;
+  private final EntryBuilder builder;
+  private final BatchAdmission.Listener listener;
+  private final Runnable preparedListener;
+  // The sources of the draft's batches.
+  private final List<GatewayChannel> channels = new ArrayList<>();
+
+  private long sampleStartNs;
+  private long sampleRequestCount;
+  private long hotEndNs;
+  private long pauseEndNs;
+
+  // Null unless a draft has entries that were not taken.
+  private @Nullable EntryDraft draft;
+  private boolean prepared;
+  private long progressTimeNs;
+  private int takenBatchCount;
+  private int untakenRequestCount;
+  private boolean stopped;
+
+  /** {@code preparedListener} runs in a task of its own whenever a draft has been prepared. */
+  DraftOffloader(
+      EventLoop loop,
+      List<EventLoop> otherLoops,
+      MatchingConfig config,
+      BatchAdmission admission,
+      BatchAdmission.Listener listener,
+      Runnable preparedListener) {
+    this.loop = loop;
+    this.otherLoops = new ArrayList<>(otherLoops);
+    this.config = config;
+    this.admission = admission;
+    this.listener = listener;
+    this.preparedListener = preparedListener;
+    builder = admission.getBuilder();
+    sampleStartNs = loop.getTimeNs();
+    hotEndNs = sampleStartNs;
+    pauseEndNs = sampleStartNs;
+  }
+
+  /** Returns whether a draft has requests, which must enter the log before any other. */
+  boolean hasDraft() {
+    return draft != null;
+  }
+
+  /** Returns whether the draft is back from the other loop. */
+  boolean hasPreparedDraft() {
+    return draft != null && prepared;
+  }
+
+  /** Returns the number of requests that have left their queues, but are in no entry yet. */
+  int getDraftedRequestCount() {
+    return untakenRequestCount;
+  }
+
+  void onRequestsReceived(int requestCount) {
+    sampleRequestCount += requestCount;
+    long nowNs = loop.getStepTimeNs();
+    if (nowNs - sampleStartNs < SAMPLE_INTERVAL_NS) {
+      return;
+    }
+    boolean backlogged =
+        admission.getQueuedByteCount() >= MIN_BACKLOG_ENTRY_COUNT * config.targetEntryBytes();
+    double requestsPerSecond = 1e9 * (double) sampleRequestCount / (double) (nowNs - sampleStartNs);
+    if (requestsPerSecond >= config.minOffloadedRequestsPerSecond() * (backlogged ? 0.5 : 1)
+        && !otherLoops.isEmpty()) {
+      hotEndNs = nowNs + HOT_DURATION_NS;
+    }
+    sampleStartNs = nowNs;
+    sampleRequestCount = 0;
+  }
+
+  /** Returns false if the shard's own loop should admit the queued requests. Needs no draft. */
+  boolean tryStartDraft() {
+    long nowNs = loop.getStepTimeNs();
+    if (nowNs - hotEndNs >= 0) {
+      builder.disableDrafts();
+      return false;
+    }
+    // While admission is paused, the log may have requests that the builder has not seen.
+    if (!admission.canDraft()
+        || !builder.enableDrafts()
+        || nowNs - pauseEndNs < 0
+        || admission.getQueuedByteCount() < config.targetEntryBytes()) {
+      return false;
+    }
+    EntryDraft started = builder.startDraft(config.targetEntryBytes());
+    channels.clear();
+    admission.fillDraft(started, MAX_DRAFT_ENTRY_COUNT * config.targetEntryBytes(), channels);
+    draft = started;
+    prepared = false;
+    takenBatchCount = 0;
+    untakenRequestCount = started.getRecordCount();
+    builder.releaseDraft();
+    offerDraft(started);
+    return true;
+  }
+
+  /**
+   * Makes the prepared draft's next entry the builder's open one. Returns false if there is none,
+   * or if it waits for a search.
+   */
+  boolean tryOpenEntry() {
+    EntryDraft current = draft;
+    if (current == null || !prepared) {
+      return false;
+    }
+    int endBatch = builder.openDraftEntry();
+    if (endBatch == EntryBuilder.NO_DRAFT_ENTRY) {
+      return false;
+    }
+    long nowNs = loop.getStepTimeNs();
+    if (nowNs - progressTimeNs > MAX_SEARCH_WAIT_NS) {
+      pauseEndNs = nowNs + PAUSE_PER_SEARCH_WAIT * (nowNs - progressTimeNs);
+    }
+    progressTimeNs = nowNs;
+    for (; takenBatchCount < endBatch; takenBatchCount++) {
+      int requestCount = current.getLoggedCount(takenBatchCount);
+      if (requestCount > 0) {
+        listener.onRequestsAdded(channels.get(current.getSource(takenBatchCount)), requestCount);
+        untakenRequestCount -= requestCount;
+      }
+    }
+    finishIfEmpty();
+    return true;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void offerDraft(EntryDraft offered) {
+    AtomicBoolean taken = new AtomicBoolean();
+    for (EventLoop other : otherLoops) {
+      other.execute(
+          () -> {
+            if (taken.compareAndSet(false, true)) {
+              offered.prepareEntries();
+              loop.execute(() -> onDraftPrepared(other));
+            }
+          });
+    }
+  }
+
+  private void onDraftPrepared(EventLoop preparingLoop) {
+    if (stopped) {
+      return;
+    }
+    otherLoops.remove(preparingLoop);
+    otherLoops.addFirst(preparingLoop);
+    builder.acquireDraft();
+    prepared = true;
+    progressTimeNs = loop.getStepTimeNs();
+    EntryDraft current = Objects.requireNonNull(draft);
+    for (int source = 0; source < channels.size(); source++) {
+      MalformedDataException error = current.findError(source);
+      if (error != null) {
+        admission.closeChannel(channels.get(source), error);
+      }
+    }
+    finishIfEmpty();
+    preparedListener.run();
+  }
+
+  private void finishIfEmpty() {
+    if (!builder.hasDraftEntries()) {
+      draft = null;
+      untakenRequestCount = 0;
+    }
+  }
+}
