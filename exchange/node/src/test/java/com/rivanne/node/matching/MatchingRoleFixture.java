@@ -49,12 +49,17 @@ abstract class MatchingRoleFixture {
   static final ReportSelection FIRM_1 = new ReportSelection(FirmSet.of(1), FirmSet.of(1));
 
   final Simulator simulator = new Simulator(1);
-  final SimulatedHost matchingHost = simulator.startNode(0, 1);
+  final SimulatedHost matchingHost = simulator.startNode(0, getLoopCount());
   final SimulatedHost gatewayHost = simulator.startNode(1, 1);
   final ScriptedReplica replica = new ScriptedReplica(matchingHost);
   MatchingRole role;
   StateMachine machine;
   RecordingGateway gateway;
+
+  /** Returns the number of the matching node's event loops, of which the first has the shard. */
+  int getLoopCount() {
+    return 1;
+  }
 
   @BeforeEach
   void startLeader() {
@@ -103,6 +108,10 @@ abstract class MatchingRoleFixture {
 
   /** Encodes resting orders whose client order IDs are also their stream sequences. */
   static ByteWriter encodeOrders(int firm, long... ids) {
+    return encodeStream(firm, firm, ids);
+  }
+
+  static ByteWriter encodeStream(long streamId, int firm, long... ids) {
     ByteWriter records = new ByteWriter();
     RequestRecord record = new RequestRecord();
     for (long id : ids) {
@@ -113,7 +122,7 @@ abstract class MatchingRoleFixture {
           .setQuantity(1)
           .getClientOrderId()
           .setNumber(id);
-      record.setStreamPosition(firm, id, false).writeTo(records);
+      record.setStreamPosition(streamId, id, false).writeTo(records);
     }
     return records;
   }
