@@ -312,6 +312,7 @@ public final class VerdictWriter {
 
   /** Adds the verdicts of the first {@code endCount} requests, none of which needs a lookup. */
   public void addScreenedRequests(long endCount) {
+    duplicates.addSearchCredit((int) (endCount - addedCount));
     while (screened.getReferenceNumber() <= endCount) {
       defaultCount += (int) (screened.getReferenceNumber() - 1 - addedCount);
       addedCount = screened.getReferenceNumber();

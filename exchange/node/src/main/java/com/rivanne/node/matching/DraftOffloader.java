@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * busy loop delays nothing. Owned by the shard's event loop. See
  * journal/decisions/performance/entry-drafts.md.
  *
- * <p>A shard is hot for half a second after it has received the offloading rate for 10 ms, or half
- * of that rate with a backlog of 16 entries. It then drafts whenever a whole entry is queued,
+ * <p>A shard is hot for half a second after it has received the offloading rate for 10 ms, or a
+ * quarter of that rate with a backlog of 16 entries. It then drafts whenever a whole entry is queued,
  * unless a stream is held or the storage is short of space.
  */
 final class DraftOffloader {
@@ -100,7 +100,7 @@ final class DraftOffloader {
     boolean backlogged =
         admission.getQueuedByteCount() >= MIN_BACKLOG_ENTRY_COUNT * config.targetEntryBytes();
     double requestsPerSecond = 1e9 * (double) sampleRequestCount / (double) (nowNs - sampleStartNs);
-    if (requestsPerSecond >= config.minOffloadedRequestsPerSecond() * (backlogged ? 0.5 : 1)
+    if (requestsPerSecond >= config.minOffloadedRequestsPerSecond() * (backlogged ? 0.25 : 1)
         && !otherLoops.isEmpty()) {
       hotEndNs = nowNs + HOT_DURATION_NS;
     }
