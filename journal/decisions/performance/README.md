@@ -13,6 +13,7 @@
 - [Buffers that survive a collection](surviving-buffers.md)
 - [Balancing event loops and leaders](load-balancing.md)
 - [One shard at a million requests a second](hot-shard.md)
+- [Preparing a hot leader's entries on other loops](entry-drafts.md)
 - [What a cluster serves under overload](overload-capacity.md)
 - [Recovery on a saturated machine](overload-recovery.md)
 - [The rate of socket writes](packet-limits.md)
