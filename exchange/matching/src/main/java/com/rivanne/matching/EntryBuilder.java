@@ -186,7 +186,7 @@ public final class EntryBuilder {
   /** Returns whether a draft can start now. It can after the entries in flight at the first call. */
   public boolean enableDrafts() {
     enableReferences();
-    return verdicts.enableScreening() && isEmpty();
+    return verdicts.enableScreening();
   }
 
   /** Frees the memory of drafts, none of which may have an entry left. */
@@ -195,7 +195,8 @@ public final class EntryBuilder {
     draft = null;
   }
 
-  /** Returns an empty draft. {@link #enableDrafts} must just have returned true. */
+  /** Returns an empty draft. {@link #enableDrafts} must just have returned true, and the open
+   * entry must be empty. */
   public EntryDraft startDraft(int targetEntryBytes) {
     if (draft == null) {
       draft = new EntryDraft(rows);

@@ -201,7 +201,10 @@ class VerdictEquivalenceTest {
     if (random.nextInt(200) == 0) {
       builder.disableDrafts();
     }
-    if (!builder.enableDrafts() || channel.records.isEmpty() || random.nextInt(8) == 0) {
+    if (!builder.enableDrafts()
+        || !builder.isEmpty()
+        || channel.records.isEmpty()
+        || random.nextInt(8) == 0) {
       return false;
     }
     // Only the records of a held stream are prefetched, and those are never drafted.

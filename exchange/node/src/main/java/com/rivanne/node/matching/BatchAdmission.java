@@ -141,21 +141,31 @@ final class BatchAdmission {
     }
   }
 
-  /** Returns whether every queued request may enter the log without waiting for another. */
-  boolean canDraft() {
-    if (paused || !blockedQueues.isEmpty()) {
-      return false;
-    }
+  /** As {@link #fillEntry}, but only from the held streams, so that no further one is held. */
+  void drainHeldStreams(int targetBytes) {
+    List<RecordQueue> batchQueues =
+        readyQueues.stream().filter(queue -> !queue.isHeldStream()).toList();
+    readyQueues.removeIf(queue -> !queue.isHeldStream());
+    fillEntry(targetBytes, Space.AVAILABLE);
+    readyQueues.addAll(batchQueues);
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  /** Returns whether a request has had to wait, and has not entered the log yet. */
+  boolean hasWaitingRequests() {
     for (RecordQueue queue : readyQueues) {
       if (queue.isHeldStream()) {
-        return false;
+        return true;
       }
     }
-    return true;
+    return !blockedQueues.isEmpty();
   }
 
   /**
-   * Admits whole batches until {@code draft} has {@code targetBytes}. Needs {@link #canDraft}.
+   * Admits whole batches until {@code draft} has {@code targetBytes}. No request may be waiting.
    *
    * @param channels receives the channel of each source of the draft
    */

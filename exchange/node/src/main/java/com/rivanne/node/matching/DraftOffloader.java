@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A shard is hot for half a second after it has received the offloading rate for 10 ms, or a
  * quarter of that rate with a backlog of 16 entries. It then drafts whenever a whole entry is queued,
- * unless a stream is held or the storage is short of space.
+ * unless the storage is short of space.
  */
 final class DraftOffloader {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -29,8 +29,8 @@ final class DraftOffloader {
   private static final int MAX_DRAFT_ENTRY_COUNT = 10;
   // A search delays all of a draft's streams. After a longer one, streams can be held again for
   // a multiple of its duration, so that one firm's cold retries delay the others only rarely.
-  private static final long MAX_SEARCH_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final int PAUSE_PER_SEARCH_WAIT = 8;
+  private static final long MAX_SEARCH_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int PAUSE_PER_SEARCH_WAIT = 4;
 
   private final EventLoop loop;
   // The one that took the last draft has the tables in its CPU cache, so it is first.
@@ -51,10 +51,21 @@ final class DraftOffloader {
   // Null unless a draft has entries that were not taken.
   private @Nullable EntryDraft draft;
   private boolean prepared;
+  // Since when the draft, or the draining of held streams, has waited.
   private long progressTimeNs;
   private int takenBatchCount;
   private int untakenRequestCount;
+  private boolean draining;
   private boolean stopped;
+
+  /** How the next queued requests enter the log. */
+  enum Step {
+    /** The shard's own loop admits them. */
+    ADMIT,
+    /** It admits only those of the held streams, which must end before a draft can start. */
+    DRAIN,
+    DRAFT
+  }
 
   /** {@code preparedListener} runs in a task of its own whenever a draft has been prepared. */
   DraftOffloader(
@@ -108,20 +119,32 @@ final class DraftOffloader {
     sampleRequestCount = 0;
   }
 
-  /** Returns false if the shard's own loop should admit the queued requests. Needs no draft. */
-  boolean tryStartDraft() {
+  /** Needs no draft, and available space. */
+  Step chooseStep() {
     long nowNs = loop.getStepTimeNs();
+    boolean wasDraining = draining;
+    draining = false;
     if (nowNs - hotEndNs >= 0) {
       builder.disableDrafts();
-      return false;
+      return Step.ADMIT;
     }
     // While admission is paused, the log may have requests that the builder has not seen.
-    if (!admission.canDraft()
+    if (admission.isPaused()
         || !builder.enableDrafts()
         || nowNs - pauseEndNs < 0
         || admission.getQueuedByteCount() < config.targetEntryBytes()) {
-      return false;
+      return Step.ADMIT;
     }
+    if (!admission.hasWaitingRequests()) {
+      return Step.DRAFT;
+    }
+    progressTimeNs = wasDraining ? progressTimeNs : nowNs;
+    draining = !pauseIfWaitIsLong(nowNs);
+    return draining ? Step.DRAIN : Step.ADMIT;
+  }
+
+  /** Needs {@link Step#DRAFT}, and an empty open entry. */
+  void startDraft() {
     EntryDraft started = builder.startDraft(config.targetEntryBytes());
     channels.clear();
     admission.fillDraft(started, MAX_DRAFT_ENTRY_COUNT * config.targetEntryBytes(), channels);
@@ -131,7 +154,6 @@ final class DraftOffloader {
     untakenRequestCount = started.getRecordCount();
     builder.releaseDraft();
     offerDraft(started);
-    return true;
   }
 
   /**
@@ -148,9 +170,7 @@ final class DraftOffloader {
       return false;
     }
     long nowNs = loop.getStepTimeNs();
-    if (nowNs - progressTimeNs > MAX_SEARCH_WAIT_NS) {
-      pauseEndNs = nowNs + PAUSE_PER_SEARCH_WAIT * (nowNs - progressTimeNs);
-    }
+    pauseIfWaitIsLong(nowNs);
     progressTimeNs = nowNs;
     for (; takenBatchCount < endBatch; takenBatchCount++) {
       int requestCount = current.getLoggedCount(takenBatchCount);
@@ -165,6 +185,15 @@ final class DraftOffloader {
 
   void stop() {
     stopped = true;
+  }
+
+  private boolean pauseIfWaitIsLong(long nowNs) {
+    long waitNs = nowNs - progressTimeNs;
+    if (waitNs <= MAX_SEARCH_WAIT_NS) {
+      return false;
+    }
+    pauseEndNs = nowNs + PAUSE_PER_SEARCH_WAIT * waitNs;
+    return true;
   }
 
   private void offerDraft(EntryDraft offered) {

@@ -9,6 +9,7 @@ import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardState;
 import com.rivanne.node.matching.BatchAdmission.Space;
+import com.rivanne.node.matching.DraftOffloader.Step;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
@@ -323,16 +324,31 @@ final class RequestPipeline implements BatchAdmission.Listener {
         loop.execute(this::scheduleDueEntry);
         return;
       }
-      if (getSpace() == Space.AVAILABLE && drafts.tryStartDraft()) {
+      if (!runAdmissionStep()) {
         return;
       }
-      admission.fillEntry(config.targetEntryBytes(), getSpace());
-      openEntryBytes = openEntry.getLength();
-      if (openEntry.isEmpty() || !isEntryDue(openEntryBytes)) {
-        return;
-      }
-      proposeOpenEntry(openEntryBytes);
     }
+  }
+
+  /** Returns whether it has proposed an entry, so that another step may follow. */
+  private boolean runAdmissionStep() {
+    Step step = getSpace() == Space.AVAILABLE ? drafts.chooseStep() : Step.ADMIT;
+    switch (step) {
+      case ADMIT -> admission.fillEntry(config.targetEntryBytes(), getSpace());
+      case DRAIN -> admission.drainHeldStreams(config.targetEntryBytes());
+      case DRAFT -> {
+        if (openEntry.isEmpty()) {
+          drafts.startDraft();
+          return false;
+        }
+      }
+    }
+    openEntryBytes = openEntry.getLength();
+    if (openEntry.isEmpty() || (step == Step.ADMIT && !isEntryDue(openEntryBytes))) {
+      return false;
+    }
+    proposeOpenEntry(openEntryBytes);
+    return true;
   }
 
   private void proposeOpenEntry(int unpackedBytes) {
