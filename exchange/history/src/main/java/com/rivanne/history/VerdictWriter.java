@@ -358,7 +358,8 @@ public final class VerdictWriter {
 
   private void releaseRequests() {
     long expiredCount =
-        Math.min(retention.getExpiredCount(), appliedCount - (screener == null ? 0 : maxDistance / 2));
+        Math.min(
+            retention.getExpiredCount(), appliedCount - (screener == null ? 0 : maxDistance / 2));
     latestRequests.releaseRequests(expiredCount);
     // The keys since a prefetch show whether its result is outdated.
     long unneededCount = appliedCount;

@@ -183,7 +183,9 @@ public final class EntryBuilder {
     verdicts.startPrefetches();
   }
 
-  /** Returns whether a draft can start now. It can after the entries in flight at the first call. */
+  /**
+   * Returns whether a draft can start now. It can after the entries in flight at the first call.
+   */
   public boolean enableDrafts() {
     enableReferences();
     return verdicts.enableScreening();
@@ -195,8 +197,10 @@ public final class EntryBuilder {
     draft = null;
   }
 
-  /** Returns an empty draft. {@link #enableDrafts} must just have returned true, and the open
-   * entry must be empty. */
+  /**
+   * Returns an empty draft. {@link #enableDrafts} must just have returned true, and the open entry
+   * must be empty.
+   */
   public EntryDraft startDraft(int targetEntryBytes) {
     if (draft == null) {
       draft = new EntryDraft(rows);

@@ -111,11 +111,7 @@ public final class ShardEntries {
 
   /** As {@link #encodeRequests}, for the open entry of {@code verdicts}. Its rows must follow. */
   static void beginResolvedRequests(
-      ByteWriter entry,
-      VerdictWriter verdicts,
-      long fillEpoch,
-      boolean diskFull,
-      long timeUs) {
+      ByteWriter entry, VerdictWriter verdicts, long fillEpoch, boolean diskFull, long timeUs) {
     entry.writeByte(Type.TIME.ordinal());
     entry.writeVarLong(timeUs);
     entry.writeByte(Type.VERDICTS.ordinal());

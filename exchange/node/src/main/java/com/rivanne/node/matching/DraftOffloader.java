@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/performance/entry-drafts.md.
  *
  * <p>A shard is hot for half a second after it has received the offloading rate for 10 ms, or a
- * quarter of that rate with a backlog of 16 entries. It then drafts whenever a whole entry is queued,
- * unless the storage is short of space.
+ * quarter of that rate with a backlog of 16 entries. It then drafts whenever a whole entry is
+ * queued, unless the storage is short of space.
  */
 final class DraftOffloader {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
