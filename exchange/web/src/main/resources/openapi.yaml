@@ -139,7 +139,7 @@ paths:
       description: |
         Repeat the request with `cursor` while `has_more` is true; a page can be empty. The pages
         then hold every fill acknowledged before the first request, exactly once and each
-        instrument's in order. Keep the last cursor to poll for later fills.
+        instrument's in order. Keep the last cursor to poll for later fills. The same holds for `busts`.
       parameters:
         - $ref: "#/components/parameters/firm"
         - $ref: "#/components/parameters/instrument"
@@ -528,26 +528,30 @@ components:
       format: date-time
       description: In UTC with microseconds, by the clock of the shard's leader. Null or absent in records of release 0.1.0.
 
+    Fill:
+      type: object
+      description: A trade of the firm with itself appears once for each side.
+      required: [epoch, instrument, sequence, client_order_id, side, price, quantity]
+      properties:
+        epoch: { $ref: "#/components/schemas/Count" }
+        instrument: { type: string }
+        sequence: { $ref: "#/components/schemas/Count", description: Counts the instrument's fills from 1. }
+        client_order_id: { $ref: "#/components/schemas/ClientOrderId" }
+        side: { $ref: "#/components/schemas/Side" }
+        price: { $ref: "#/components/schemas/Decimal" }
+        quantity: { $ref: "#/components/schemas/Count" }
+        time: { $ref: "#/components/schemas/Time" }
+
     Fills:
       type: object
-      required: [firm, fills, next_cursor, has_more]
+      required: [firm, fills, busts, next_cursor, has_more]
       properties:
         firm: { $ref: "#/components/schemas/Firm" }
-        fills:
+        fills: { type: array, items: { $ref: "#/components/schemas/Fill" } }
+        busts:
           type: array
-          items:
-            type: object
-            description: A trade of the firm with itself appears once for each side.
-            required: [epoch, instrument, sequence, client_order_id, side, price, quantity]
-            properties:
-              epoch: { $ref: "#/components/schemas/Count" }
-              instrument: { type: string }
-              sequence: { $ref: "#/components/schemas/Count", description: Counts the instrument's fills from 1. }
-              client_order_id: { $ref: "#/components/schemas/ClientOrderId" }
-              side: { $ref: "#/components/schemas/Side" }
-              price: { $ref: "#/components/schemas/Decimal" }
-              quantity: { $ref: "#/components/schemas/Count" }
-              time: { $ref: "#/components/schemas/Time" }
+          description: Each reverses a fill. It repeats that fill's fields, except for its own `epoch` and `time`.
+          items: { $ref: "#/components/schemas/Fill" }
         next_cursor: { type: string }
         has_more: { type: boolean }
 

@@ -276,3 +276,17 @@ test("names an order's trading day, and the archived days", async () => {
 
   await waitForText(page, "#lookup-result", "days through 1 are archived, and were not searched");
 });
+
+test("lists a bust beside its fill", async () => {
+  const page = await openOperatorPage("busts");
+  for (const side of ["sell", "buy"]) {
+    runCommand(
+      `order submit --firm 7 --side ${side} --instrument RV0007 --price 3 --quantity 5 --client-order-id ${side}`,
+    );
+  }
+  runCommand("trade bust --instrument RV0007 --sequence 1 --reason test");
+  await submitLookup(page, "7");
+
+  await waitForText(page, "tr", "bustRV00071buybuy");
+  await waitForText(page, "tr", "fillRV00071buybuy");
+});

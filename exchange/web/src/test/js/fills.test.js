@@ -18,6 +18,7 @@ function createPageReader(allFills, pageSize) {
     const endIndex = Number(cursor) + pageSize;
     return {
       fills: fills.slice(Number(cursor), endIndex),
+      busts: [],
       next_cursor: String(endIndex),
       has_more: endIndex < fills.length,
     };
@@ -39,6 +40,14 @@ for (const [name, fills, pageSize] of [
     });
   });
 }
+
+test("lists a bust before its fill", async () => {
+  const page = { fills: createFills(7, 1, 1), busts: createFills(9, 1, 1), has_more: false };
+
+  const { fills } = await findLatestFills(async () => page, 1, 9);
+
+  assert.deepEqual(fills, [{ ...page.busts[0], event: "bust" }, page.fills[0]]);
+});
 
 test("reports a timeout instead of an empty list", async () => {
   const { timeoutEpoch } = await findLatestFills(createPageReader([], 1), 1, SETTLED_EPOCH, 0);

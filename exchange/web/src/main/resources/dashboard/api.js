@@ -45,7 +45,7 @@
  * @property {{name: string, firms: string}} credential
  * @property {{orders: Row[], archived_through_day: number | null}} orders
  * @property {{from_epoch: number, to_epoch: number, lines: Row[]}} statement
- * @property {{fills: Row[], next_cursor: string, has_more: boolean}} fills
+ * @property {{fills: Row[], busts: Row[], next_cursor: string, has_more: boolean}} fills
  *
  * @typedef {OtherResources & {"orders/live": {orders: Row[]}}} Resources
  */

@@ -1,4 +1,4 @@
-// Finds a firm's latest fills through an API that pages only forward.
+// Finds a firm's latest fills and busts through an API that pages only forward.
 
 /** @import {Resources, Row} from "./api.js" */
 
@@ -103,7 +103,8 @@ async function readRange(readPage, fromEpoch, toEpoch, deadlineMs, canSplit) {
       to_epoch: String(toEpoch),
       cursor,
     });
-    fills = selectLatest([...page.fills.toReversed(), ...fills]);
+    const busts = page.busts.map((bust) => ({ ...bust, event: "bust" }));
+    fills = selectLatest([...busts.toReversed(), ...page.fills.toReversed(), ...fills]);
     if (!page.has_more) {
       return { fills, isComplete: true };
     }

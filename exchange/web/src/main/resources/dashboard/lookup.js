@@ -136,18 +136,21 @@ async function describeLiveOrders(query) {
 async function describeFills(query, { from_epoch, to_epoch }) {
   const columns = {
     epoch: "Epoch",
+    event: "Event",
     instrument: "Instrument",
+    sequence: "Sequence",
     client_order_id: "Client order ID",
     side: "Side",
     price: "Price",
     quantity: "Quantity",
     time: "Time",
   };
-  const { fills, timeoutEpoch } = await findLatestFills(
+  const { fills: rows, timeoutEpoch } = await findLatestFills(
     (parameters) => fetchResource("fills", { ...query, ...parameters }),
     from_epoch,
     to_epoch,
   );
+  const fills = rows.map((row) => ({ event: "fill", ...row }));
   if (timeoutEpoch === null) {
     const subject = fills.length < MAX_FILL_COUNT ? "All fills" : `Latest ${MAX_FILL_COUNT} fills`;
     return createTable(`${subject} since epoch ${formatCount(from_epoch)}`, columns, fills);

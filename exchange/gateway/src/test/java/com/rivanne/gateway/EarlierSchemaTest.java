@@ -9,6 +9,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.MessageEncoder;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,9 +19,12 @@ class EarlierSchemaTest {
   private final GatewayFixture fixture = new GatewayFixture();
 
   @ParameterizedTest
-  @CsvSource({"1, INSTRUMENT_HALTED, 0", "2, MARKET_CLOSED, 1"})
+  @CsvSource({"1, INSTRUMENT_HALTED, 0, 1", "2, MARKET_CLOSED, 1, 2"})
   void shouldSendOnlyCodesThatTheClientKnows(
-      int schemaVersion, Reason expectedReason, int expectedAuctionFillCount) {
+      int schemaVersion,
+      Reason expectedReason,
+      int expectedAuctionFillCount,
+      int expectedReportCount) {
     TestClient client = fixture.connectClient();
     client.sendFrame(
         frame -> {
@@ -37,12 +41,14 @@ class EarlierSchemaTest {
         .getFirst()
         .appendReport(1, ReportKind.FILL, ClientOrderId.of(1))
         .setAuctionFill(true);
+    fixture.shards.getFirst().appendReport(1, ReportKind.FILL, ClientOrderId.of(1)).setBust();
     fixture.shards.getFirst().refusal = Reason.MARKET_CLOSED;
     client.sendOrder(1, 0, 2);
     fixture.runEpochs(2);
 
     assertThat(client.getReasons()).containsExactly(expectedReason);
-    assertThat(client.getReportSequences(0)).containsExactly(1L);
+    assertThat(client.getReportSequences(0))
+        .isEqualTo(List.of(1L, 2L).subList(0, expectedReportCount));
     assertThat(client.auctionFillCount).isEqualTo(expectedAuctionFillCount);
   }
 }

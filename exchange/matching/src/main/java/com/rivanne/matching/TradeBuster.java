@@ -32,7 +32,9 @@ public final class TradeBuster {
   public @Nullable BustOutcome findOutcome(BustTrade command) {
     Bust bust = busts.findBust(command.instrumentId(), command.sequence());
     if (bust != null) {
-      return new BustOutcome(Status.BUSTED, getLastSequence(command), bust);
+      Status status =
+          bust.commandId() == command.commandId() ? Status.BUSTED : Status.ALREADY_BUSTED;
+      return new BustOutcome(status, getLastSequence(command), bust);
     }
     if (command.sequence() > getLastSequence(command)) {
       return new BustOutcome(Status.UNKNOWN_FILL, getLastSequence(command), null);

@@ -16,7 +16,9 @@ import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.EpochRange;
 import com.rivanne.operator.statement.Statement;
+import com.rivanne.operator.statement.StatementFills;
 import com.rivanne.operator.statement.StatementReader;
+import com.rivanne.protocol.Side;
 import com.rivanne.simulation.check.DayChecker;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
@@ -121,14 +123,28 @@ final class BackOffice {
         "an archive holds every fill of its day",
         report,
         fillCount);
+    long bustCount =
+        reference.busts().stream()
+            .filter(
+                bust ->
+                    bust.side() == Side.BUY
+                        && bust.epoch() >= range.firstEpoch()
+                        && bust.epoch() <= range.lastEpoch())
+            .count();
+    checkRule(
+        report.settledBustCount() == bustCount,
+        "an archive holds every bust of its day",
+        report,
+        bustCount);
     var partOfDay =
         new EpochRange(
             range.firstEpoch() + choices.drawInt(0, 50),
             range.lastEpoch() - choices.drawInt(0, 50));
-    DayChecker.checkStatement(
-        awaitResult(new StatementReader(archive).readStatement(drawFirm(), partOfDay)),
-        reference.nets(),
-        archive::getAssetName);
+    Statement statement =
+        awaitResult(new StatementReader(archive).readStatement(drawFirm(), partOfDay));
+    DayChecker.checkStatement(statement, reference.nets(), archive::getAssetName);
+    // Fails unless the fills and busts explain the statement.
+    awaitResult(StatementFills.readLegs(archive, statement, getLoop(), _ -> {}));
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {

@@ -34,10 +34,15 @@ final class MarketReaders {
     clients = Stream.generate(() -> new Client(cluster)).limit(READER_COUNT).toList();
   }
 
-  /** Returns whether every reader's books hold exactly the orders that {@code reports} leave. */
+  /**
+   * Returns whether every reader's books hold exactly the orders that {@code reports} leave, and
+   * every reader has the busts.
+   */
   boolean areBooksCurrent(List<Report> reports) {
     return clients.stream().allMatch(client -> client.session.isLoggedOn())
-        && checker.areBooksCurrent(reports, clients.getFirst().getReferenceData());
+        && checker.areBooksCurrent(reports, clients.getFirst().getReferenceData())
+        && checker.haveReceivedBusts(
+            run.history().getBusts().getConfirmedBusts(), clients.getFirst().getReferenceData());
   }
 
   boolean haveReceivedTrades(List<Report> reports, IntFunction<String> symbols) {
@@ -50,6 +55,8 @@ final class MarketReaders {
 
   void checkTrades(List<Report> reports) {
     checker.checkTrades(reports, clients.getFirst().getReferenceData());
+    checker.checkBusts(
+        run.history().getBusts().getConfirmedBusts(), clients.getFirst().getReferenceData());
     if (checker.getIndicationCount() > 0) {
       run.coverage().addCount("indicative prices", checker.getIndicationCount());
     }

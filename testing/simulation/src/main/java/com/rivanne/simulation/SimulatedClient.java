@@ -13,7 +13,6 @@ import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.SessionError;
@@ -23,6 +22,8 @@ import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -158,7 +159,8 @@ final class SimulatedClient implements SessionListener {
     Arrays.setAll(
         replayedSequenceByShard,
         shard -> Math.max(replayedSequenceByShard[shard], session.getReportSequence(shard)));
-    reportsBeforeReplay = Set.copyOf(subscription.reports());
+    reportsBeforeReplay = new HashSet<>(subscription.reports());
+    reportsBeforeReplay.addAll(subscription.busts());
     receivedNetCount = 0;
     Arrays.fill(currentHistoryEpochByShard, 0);
     reopenSession(ReportCursor.OLDEST);
@@ -173,6 +175,15 @@ final class SimulatedClient implements SessionListener {
 
   @Override
   public void onReport(ExecutionReport received) {
+    receiveReport(received, subscription.reports());
+  }
+
+  @Override
+  public void onBust(ExecutionReport received) {
+    receiveReport(received, subscription.busts());
+  }
+
+  private void receiveReport(ExecutionReport received, List<Report> target) {
     Report report = Report.copyOf(received);
     int shard = OrderIds.getShard(report.orderId());
     if (report.sequence() <= replayedSequenceByShard[shard]) {
@@ -186,9 +197,9 @@ final class SimulatedClient implements SessionListener {
         "a sealed epoch gains no report",
         report);
     onProgress(shard, report.epoch());
-    subscription.reports().add(report);
+    target.add(report);
     history.recordSeenSequence(shard, report.sequence());
-    if (report.kind() == ReportKind.FILL) {
+    if (received.isFill()) {
       seenFillEpoch = Math.max(seenFillEpoch, report.epoch());
     }
   }

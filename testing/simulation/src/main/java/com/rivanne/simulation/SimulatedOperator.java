@@ -31,8 +31,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * Sets and lifts one control after another through the faults of a run, while two more operators
- * race to add firms and instruments, and an {@link AuctionOperator} runs auctions. Each repeats a
- * command until it succeeds.
+ * race to add firms and instruments, an {@link AuctionOperator} runs auctions, and a {@link
+ * BustOperator} busts fills. Each repeats a command until it succeeds.
  */
 final class SimulatedOperator {
   /** Each comes with one more firm. */
@@ -45,6 +45,7 @@ final class SimulatedOperator {
   // The checks of a halt or a band exclude auctions, which lift the one and move the other.
   private final Set<Integer> reservedInstrumentIds = new HashSet<>();
   private final AuctionOperator auctions;
+  private final BustOperator busts;
   private int activeTaskCount;
   private boolean stopped;
 
@@ -80,6 +81,7 @@ final class SimulatedOperator {
         new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
     venue = new VenueControls(session, choices.drawDuration(400, 4000));
     auctions = new AuctionOperator(run, cluster, reservedInstrumentIds);
+    busts = new BustOperator(run, cluster);
   }
 
   void start() {
@@ -91,16 +93,18 @@ final class SimulatedOperator {
     }
     scheduleControl();
     auctions.scheduleEpisode();
+    busts.start();
   }
 
   /** Starts no further control. */
   void stop() {
     stopped = true;
     auctions.stop();
+    busts.stop();
   }
 
   boolean isIdle() {
-    return activeTaskCount == 0 && auctions.isIdle();
+    return activeTaskCount == 0 && auctions.isIdle() && busts.isIdle();
   }
 
   private void addFirmAndInstrument(ClusterConfig initial, String symbol) {

@@ -45,6 +45,23 @@ class LedgerRebuildTest {
   }
 
   @Test
+  void shouldSettleMissedBustsAgainWithTheSameHashes() {
+    var busts = new BustOperator(scenario.run, scenario.cluster);
+    stopSurvivors();
+    busts.start();
+    scenario.waitUntil(() -> scenario.liveStream.busts().size() >= 10);
+    busts.stop();
+    scenario.waitUntil(busts::isIdle);
+    closeDay(1);
+    TradingCalendar lostCalendar = loseMajority();
+
+    MajorityRecovery recovery = scenario.createRecovery();
+    recovery.executePlan(recovery.createPlan());
+
+    checkRebuiltLedger(lostCalendar);
+  }
+
+  @Test
   void shouldServeNobodyAfterAnInterruptionAndContinueInTheNextRun() {
     TradingCalendar lostCalendar = missTwoDays();
     Runnable interruption =

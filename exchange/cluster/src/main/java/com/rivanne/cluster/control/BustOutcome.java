@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The final answer to a {@link BustTrade}.
  *
  * @param lastSequence the sequence of the instrument's last fill, or 0
- * @param bust the only bust of the fill, whichever command caused it; null unless {@code BUSTED}
+ * @param bust the only bust of the fill, or null if the command is refused
  */
 public record BustOutcome(Status status, long lastSequence, @Nullable Bust bust)
     implements ControlResponse {
@@ -20,17 +20,25 @@ public record BustOutcome(Status status, long lastSequence, @Nullable Bust bust)
 
   /** The ordinal is the code on the wire. */
   public enum Status {
+    /** This command, in any of its attempts, has caused the bust. */
     BUSTED,
+    ALREADY_BUSTED,
     UNKNOWN_FILL,
     DAY_CLOSED,
     /** The shard's open day has {@link #MAX_BUSTS_PER_DAY} busts. */
     LIMIT_REACHED
   }
 
+  /** Returns the epoch of the reversal, or 0 if the command is refused. */
+  public long getEpoch() {
+    return bust == null ? 0 : bust.epoch();
+  }
+
   static BustOutcome readFrom(ByteReader frame) {
-    Status status = frame.readEnum(Status.values());
     return new BustOutcome(
-        status, frame.readVarLong(), status == Status.BUSTED ? Bust.readFrom(frame) : null);
+        frame.readEnum(Status.values()),
+        frame.readVarLong(),
+        frame.hasRemaining() ? Bust.readFrom(frame) : null);
   }
 
   @Override

@@ -130,6 +130,7 @@ public final class DayChecker {
             reference.firms(),
             reference.topicMask(),
             reference.reports().stream().filter(report -> report.epoch() > archivedEpoch).toList(),
+            reference.busts().stream().filter(bust -> bust.epoch() > archivedEpoch).toList(),
             reference.nets().stream().filter(net -> net.epoch() > archivedEpoch).toList());
     SubscriptionChecker.checkSubscription(actual, expected, lastEpoch);
   }

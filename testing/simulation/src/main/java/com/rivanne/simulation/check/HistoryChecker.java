@@ -28,7 +28,8 @@ public final class HistoryChecker {
     ReportTimes times = new ReportTimes(history, reports);
     new ControlChecker(history, reports, index, times).checkControls();
     AuctionChecker.checkAuctions(history, reports, times);
-    SettlementChecker.checkNets(reports, reference.nets(), lastEpoch);
+    BustChecker.checkBusts(history.getBusts(), reports, reference.busts());
+    SettlementChecker.checkNets(reports, reference.busts(), reference.nets(), lastEpoch);
     new LookupChecker(history, index).checkLookups();
     for (Subscription subscription : history.getSubscriptions()) {
       SubscriptionChecker.checkSubscription(subscription, reference, lastEpoch);

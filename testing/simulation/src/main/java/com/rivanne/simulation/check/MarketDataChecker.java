@@ -6,6 +6,8 @@ import com.rivanne.client.DepthBook;
 import com.rivanne.client.MarketDataListener;
 import com.rivanne.client.PriceLevel;
 import com.rivanne.client.Trade;
+import com.rivanne.client.TradeBust;
+import com.rivanne.cluster.history.Bust;
 import com.rivanne.protocol.AuctionIndication;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReferenceData;
@@ -15,14 +17,17 @@ import com.rivanne.protocol.TradingPhase;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.verification.check.ExpectedAuction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks what market data readers receive against each other and against the firms' reports. */
@@ -34,6 +39,8 @@ public final class MarketDataChecker {
   // Those with a price, by symbol.
   private final Map<String, Set<AuctionIndication>> indications = new HashMap<>();
   private final List<Reader> readers = new ArrayList<>();
+  // By symbol, the last trade of the days that may be archived, with their busts.
+  private final Map<String, Long> archivableSequences = new HashMap<>();
 
   public Reader addReader() {
     readers.add(new Reader());
@@ -78,6 +85,7 @@ public final class MarketDataChecker {
     for (Report report : archivedReports) {
       lastSequences.merge(symbols.apply(report.instrumentId()), report.fillSequence(), Math::max);
     }
+    archivableSequences.putAll(lastSequences);
     lastSequences.forEach(
         (symbol, sequence) ->
             readers.stream()
@@ -100,6 +108,48 @@ public final class MarketDataChecker {
                     Timestamps.toInstant(fill.timeUs())))
         .forEach(unexplained::remove);
     checkRule(unexplained.isEmpty(), "P2: every public trade is a fill", unexplained);
+  }
+
+  /** Returns whether every reader has the busts of its trades, unless an archive may have them. */
+  public boolean haveReceivedBusts(Collection<Bust> busts, ReferenceData referenceData) {
+    return busts.stream()
+        .map(
+            bust ->
+                new Position(
+                    referenceData.getSymbol(bust.fill().instrumentId()), bust.fill().sequence()))
+        .filter(
+            trade -> trade.sequence() > archivableSequences.getOrDefault(trade.instrument(), 0L))
+        .allMatch(
+            trade ->
+                readers.stream()
+                    .allMatch(
+                        reader ->
+                            !reader.receivedTrades.contains(trade)
+                                || reader.busts.containsKey(trade)));
+  }
+
+  public void checkBusts(Collection<Bust> busts, ReferenceData referenceData) {
+    Set<TradeBust> expected =
+        busts.stream()
+            .map(
+                bust ->
+                    new TradeBust(
+                        referenceData.getSymbol(bust.fill().instrumentId()),
+                        bust.fill().sequence(),
+                        Prices.toDecimal(bust.fill().price()),
+                        bust.fill().quantity(),
+                        Timestamps.toInstant(bust.timeUs())))
+            .collect(Collectors.toSet());
+    for (Reader reader : readers) {
+      reader.busts.forEach(
+          (trade, bust) ->
+              checkRule(
+                  expected.contains(bust)
+                      || trade.sequence()
+                          <= archivableSequences.getOrDefault(trade.instrument(), 0L),
+                  "every public bust is one that the operator caused",
+                  bust));
+    }
   }
 
   public int getIndicationCount() {
@@ -146,6 +196,8 @@ public final class MarketDataChecker {
     private final Map<String, Long> bookSequences = new HashMap<>();
     private final Map<String, Long> tradeSequences = new HashMap<>();
     private final Set<Position> resumePositions = new LinkedHashSet<>();
+    private final Set<Position> receivedTrades = new HashSet<>();
+    private final Map<Position, TradeBust> busts = new LinkedHashMap<>();
     private int snapshotCount;
 
     private Reader() {}
@@ -182,6 +234,15 @@ public final class MarketDataChecker {
           "P2: public trades have no gap or repeat",
           trade);
       trades.add(trade);
+      receivedTrades.add(new Position(trade.instrument(), trade.sequence()));
+    }
+
+    @Override
+    public void onTradeBust(TradeBust bust) {
+      checkRule(
+          busts.put(new Position(bust.instrument(), bust.sequence()), bust) == null,
+          "public busts have no repeat",
+          bust);
     }
 
     @Override

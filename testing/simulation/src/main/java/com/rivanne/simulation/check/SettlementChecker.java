@@ -21,7 +21,7 @@ final class SettlementChecker {
 
   private SettlementChecker() {}
 
-  static void checkNets(List<Report> reports, List<Net> nets, long lastEpoch) {
+  static void checkNets(List<Report> reports, List<Report> busts, List<Net> nets, long lastEpoch) {
     ExpectedNets expected = new ExpectedNets();
     for (Report report : reports) {
       if (report.kind() == ReportKind.FILL) {
@@ -31,6 +31,13 @@ final class SettlementChecker {
             report.quantity(),
             BigDecimal.valueOf(report.price()));
       }
+    }
+    for (Report bust : busts) {
+      expected.addFill(
+          createAccount(bust.epoch(), bust.firm(), bust.instrumentId()),
+          bust.side(),
+          -bust.quantity(),
+          BigDecimal.valueOf(bust.price()));
     }
     Map<Account, BigDecimal> differences = expected.copyChanges();
     for (Net net : nets) {
@@ -42,7 +49,10 @@ final class SettlementChecker {
       }
     }
     differences.values().removeIf(difference -> difference.signum() == 0);
-    checkRule(differences.isEmpty(), "P3: each fill settles once, in its epoch", differences);
+    checkRule(
+        differences.isEmpty(),
+        "P3: each fill and each bust settles once, in its epoch",
+        differences);
   }
 
   private static Account createAccount(long epoch, int firm, int asset) {

@@ -9,6 +9,8 @@ import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Checks that a reader received exactly its part of the final reports and nets, in order. */
@@ -16,12 +18,18 @@ final class SubscriptionChecker {
   private SubscriptionChecker() {}
 
   static void checkSubscription(Subscription actual, Subscription reference, long lastEpoch) {
+    Predicate<Report> isSelected =
+        report ->
+            report.kind().getTopic().isSelectedBy(actual.topicMask())
+                && actual.firms().contains(report.firm());
     checkEqualItems(
         "P2: every reader sees the same reports in the same order",
-        streamReports(actual, lastEpoch),
-        streamReports(reference, lastEpoch)
-            .filter(report -> report.kind().getTopic().isSelectedBy(actual.topicMask()))
-            .filter(report -> actual.firms().contains(report.firm())));
+        streamReports(actual.reports(), lastEpoch),
+        streamReports(reference.reports(), lastEpoch).filter(isSelected));
+    checkEqualItems(
+        "P2: every reader sees the same busts in the same order",
+        streamReports(actual.busts(), lastEpoch),
+        streamReports(reference.busts(), lastEpoch).filter(isSelected));
     checkEqualItems(
         "P3: settled epochs are never revised",
         streamNets(actual, lastEpoch),
@@ -31,8 +39,8 @@ final class SubscriptionChecker {
   }
 
   /** Sorts stably by shard, because the reports of different shards interleave freely. */
-  private static Stream<Report> streamReports(Subscription subscription, long lastEpoch) {
-    return subscription.reports().stream()
+  private static Stream<Report> streamReports(List<Report> reports, long lastEpoch) {
+    return reports.stream()
         .filter(report -> report.epoch() <= lastEpoch)
         .sorted(Comparator.comparingInt(report -> OrderIds.getShard(report.orderId())));
   }

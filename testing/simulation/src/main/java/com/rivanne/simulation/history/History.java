@@ -25,6 +25,7 @@ public final class History {
   private final Map<String, BulkCancel> bulkCancelsByDescription = new LinkedHashMap<>();
   private final List<Restriction> restrictions = new ArrayList<>();
   private final List<AuctionEpisode> auctionEpisodes = new ArrayList<>();
+  private final BustHistory busts = new BustHistory();
 
   /** Returns the cancel with {@code description}, which this attempt starts if it is the first. */
   public BulkCancel startBulkCancel(
@@ -51,6 +52,10 @@ public final class History {
 
   public List<AuctionEpisode> getAuctionEpisodes() {
     return auctionEpisodes;
+  }
+
+  public BustHistory getBusts() {
+    return busts;
   }
 
   public RequestDays getTradingDays() {

@@ -97,7 +97,7 @@ final class BustCommand extends ClusterCommand {
     String fillName = "fill " + sequence + " of " + instrument.symbol();
     Bust bust =
         switch (outcome.status()) {
-          case BUSTED -> Objects.requireNonNull(outcome.bust());
+          case BUSTED, ALREADY_BUSTED -> Objects.requireNonNull(outcome.bust());
           case UNKNOWN_FILL ->
               throw new InputException(
                   fillName
@@ -115,7 +115,7 @@ final class BustCommand extends ClusterCommand {
         };
     getErr()
         .printf(
-            bust.commandId() == command.commandId()
+            outcome.status() == BustOutcome.Status.BUSTED
                 ? "Busted %s; the reversal settles in epoch %d.%n"
                 : "Nothing changed: %s was already busted, in epoch %d.%n",
             fillName,

@@ -187,7 +187,9 @@ public final class BookCommand extends ClusterCommand {
       }
       onIndication(book);
       onOpeningPrice(book);
-      onClosingPrice(book);
+      if (book.getClosingPrice() != null) {
+        onClosingPrice(book);
+      }
       Snapshot.copyOf(book, Integer.MAX_VALUE)
           .levels()
           .forEach(level -> onLevelChange(book, level));
@@ -234,9 +236,7 @@ public final class BookCommand extends ClusterCommand {
     @Override
     public synchronized void onClosingPrice(DepthBook book) {
       ClosingPrice close = book.getClosingPrice();
-      if (close != null) {
-        writeBookEvent(book, "closing_price", Prices.toDecimal(close.price()));
-      }
+      writeBookEvent(book, "closing_price", close == null ? null : Prices.toDecimal(close.price()));
     }
 
     @Override

@@ -1,11 +1,13 @@
 package com.rivanne.cli.verification;
 
+import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.AuctionCommand;
 import com.rivanne.cluster.control.AuctionId;
+import com.rivanne.cluster.control.BustTrade;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.InstrumentStatus;
@@ -16,11 +18,13 @@ import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.credential.CredentialChange;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.control.ControlClient;
 import com.rivanne.operator.control.ShardAnswers;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.credential.CredentialClient;
 import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.verification.event.BustAnswer;
 import com.rivanne.verification.event.Restriction;
 import com.rivanne.verification.recorder.RecordedAdditions;
 import com.rivanne.verification.recorder.RecorderOptions;
@@ -106,6 +110,22 @@ record ClusterOperator(OperatorSession session) implements RecorderOptions.Opera
         .filter(Objects::nonNull)
         .map(InstrumentStatus.Auction::id)
         .toList();
+  }
+
+  @Override
+  public CompletableFuture<BustAnswer> bustFill(String symbol, long sequence, long commandId) {
+    List<InstrumentConfig> instruments = session.getConfig().instruments();
+    InstrumentConfig instrument =
+        instruments.get(new SymbolResolver(instruments).getInstrumentId(symbol));
+    return new ControlClient(session, instrument.shard(), COMMAND_TIMEOUT)
+        .bustTrade(new BustTrade(instrument.id(), sequence, "recorded test", commandId))
+        .thenApply(
+            outcome ->
+                new BustAnswer(
+                    symbol,
+                    sequence,
+                    BustAnswer.Result.valueOf(outcome.status().name()),
+                    outcome.getEpoch()));
   }
 
   /** Extends the cluster to {@code count} more firms and instruments than {@code initial} has. */

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "record",
     description = {
-      "Trade on a test cluster, and record all that clients send and receive.",
+      "Trade and bust on a test cluster, and record all that clients send and receive.",
       "No other client may use the last " + Recorder.RESERVED_COUNT + " firms and instruments."
     })
 public final class RecordCommand extends ClusterCommand {

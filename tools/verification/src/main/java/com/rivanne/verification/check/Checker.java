@@ -3,6 +3,7 @@ package com.rivanne.verification.check;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.verification.event.Event;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -27,6 +28,7 @@ public final class Checker {
     }
     new StreamCheck(index, findings).checkStreams();
     new SettlementCheck(index, findings).checkSettlement();
+    new BustCheck(index, findings).checkBusts();
     new DayCheck(index, findings).checkCloses();
     new TimeCheck(index, findings).checkTimes();
     AdditionCheck.checkAdditions(index, findings);
@@ -55,6 +57,9 @@ public final class Checker {
                   + received.report().cancelCause().getLabel())
               .strip();
       case Event.MassCancelled call -> "mass cancel " + call.reason().getStatus().getLabel();
+      case Event.BustReceived _ -> "report bust";
+      case Event.BustAnswered call ->
+          "bust " + call.answer().result().name().toLowerCase(Locale.ROOT);
       case Event.DayClosed _ -> "day closed";
       case Event.AdditionUsed use -> "added firm " + use.reason().getStatus().getLabel();
       case Event.AdditionRaced race ->

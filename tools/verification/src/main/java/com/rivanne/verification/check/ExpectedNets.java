@@ -20,7 +20,10 @@ public final class ExpectedNets {
     }
   }
 
-  /** Adds one side of a trade to the instrument's {@code account}, and to the firm's cash. */
+  /**
+   * Adds one side of a trade to the instrument's {@code account}, and to the firm's cash. A bust
+   * has a negative quantity.
+   */
   public void addFill(Account account, Side side, long quantity, BigDecimal price) {
     BigDecimal position = BigDecimal.valueOf(side == Side.BUY ? quantity : -quantity);
     changes.merge(account, position, BigDecimal::add);

@@ -15,6 +15,8 @@ public enum Promise {
   STREAMS,
   /** P3: each fill is netted in exactly its epoch, and settlement never goes back. */
   SETTLEMENT,
+  /** A fill is reversed once, on a command, for both firms and in a later epoch of its day. */
+  BUSTS,
   /** P4: no order is admitted more than 100 epochs ahead of settlement. */
   SETTLEMENT_WINDOW,
   /** P5: a refused attempt did nothing, and only a final result follows an unknown one. */

@@ -1,10 +1,12 @@
 package com.rivanne.verification.check;
 
+import com.rivanne.client.BustReport;
 import com.rivanne.client.Net;
 import com.rivanne.client.Report;
 import com.rivanne.verification.event.Event;
 import com.rivanne.verification.event.Participant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +16,7 @@ import java.util.TreeMap;
 final class ReceivedStream {
   private final Participant participant;
   private final Map<String, List<Event.ReportReceived>> receiptsByInstrument = new TreeMap<>();
+  private final List<BustReport> busts = new ArrayList<>();
   private final List<Net> nets = new ArrayList<>();
 
   ReceivedStream(Participant participant) {
@@ -24,6 +27,15 @@ final class ReceivedStream {
     receiptsByInstrument
         .computeIfAbsent(received.report().instrument(), _ -> new ArrayList<>())
         .add(received);
+  }
+
+  void addBust(BustReport bust) {
+    busts.add(bust);
+  }
+
+  /** Sorts stably by instrument, because the reports of different instruments interleave freely. */
+  List<BustReport> getBusts() {
+    return busts.stream().sorted(Comparator.comparing(BustReport::instrument)).toList();
   }
 
   void addNet(Net net) {

@@ -130,6 +130,7 @@ final class RecordIndex {
             fillEpochsByClientId.merge(received.clientId(), received.report().epoch(), Math::max);
           }
         }
+        case Event.BustReceived received -> getStream(received.clientId()).addBust(received.bust());
         case Event.NetReceived received -> getStream(received.clientId()).addNet(received.net());
         default -> {}
       }

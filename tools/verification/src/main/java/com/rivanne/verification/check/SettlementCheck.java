@@ -1,5 +1,6 @@
 package com.rivanne.verification.check;
 
+import com.rivanne.client.BustReport;
 import com.rivanne.client.Net;
 import com.rivanne.client.Report;
 import com.rivanne.protocol.ReportKind;
@@ -33,6 +34,8 @@ final class SettlementCheck {
         case Event.ReportReceived(long timeNs, _, Report report)
             when report.kind() != ReportKind.CANCELLED ->
             admittedEpoch.addValue(timeNs, report.epoch());
+        case Event.BustReceived received ->
+            admittedEpoch.addValue(received.timeNs(), received.bust().epoch());
         case Event.NetReceived received ->
             checkUnsettled(received, received.clientId(), received.net().epoch());
         case Event.EpochSettled notice -> {
@@ -116,6 +119,13 @@ final class SettlementCheck {
               report.price());
         }
       }
+    }
+    for (BustReport bust : stream.getBusts()) {
+      nets.addFill(
+          new Account(bust.epoch(), bust.firm(), bust.instrument()),
+          bust.side(),
+          -bust.quantity(),
+          bust.price());
     }
     return nets.copyChanges();
   }

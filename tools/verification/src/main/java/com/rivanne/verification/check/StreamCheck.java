@@ -22,6 +22,13 @@ record StreamCheck(RecordIndex index, Findings findings) {
             reference.getReports(symbol).stream().filter(participant::selectsReport).toList(),
             stream.getReports(symbol));
       }
+      // Unlike each instrument's, the sorted busts of an unfinished stream are no prefix.
+      if (index.isFinished()) {
+        compareEvents(
+            participant,
+            reference.getBusts().stream().filter(participant::selectsBust).toList(),
+            stream.getBusts());
+      }
       compareEvents(
           participant,
           reference.getNets().stream().filter(participant::selectsNet).toList(),

@@ -1,6 +1,7 @@
 package com.rivanne.verification.event;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.rivanne.client.BustReport;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.Net;
 import com.rivanne.client.OrderQuery;
@@ -69,6 +70,11 @@ public sealed interface Event {
       implements Event {}
 
   record ReportReceived(long timeNs, int clientId, Report report) implements Event {}
+
+  record BustReceived(long timeNs, int clientId, BustReport bust) implements Event {}
+
+  /** An operator's command to bust a fill has its final answer. */
+  record BustAnswered(long timeNs, BustAnswer answer) implements Event {}
 
   record NetReceived(long timeNs, int clientId, Net net) implements Event {}
 

@@ -1,5 +1,6 @@
 package com.rivanne.verification.event;
 
+import com.rivanne.client.BustReport;
 import com.rivanne.client.Net;
 import com.rivanne.client.Report;
 import com.rivanne.protocol.ReportTopic;
@@ -23,6 +24,10 @@ public record Participant(
 
   public boolean selectsReport(Report report) {
     return selectsFirm(report.firm()) && topics.contains(report.kind().getTopic());
+  }
+
+  public boolean selectsBust(BustReport bust) {
+    return selectsFirm(bust.firm()) && topics.contains(ReportTopic.FILLS);
   }
 
   public boolean selectsNet(Net net) {

@@ -1,5 +1,6 @@
 package com.rivanne.verification.recorder;
 
+import com.rivanne.client.BustReport;
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.MassCancel;
@@ -36,6 +37,7 @@ final class RecordedClient implements ReportListener {
   private final List<Endpoint.ClientPort> gateways;
   private final String token;
   private Consumer<Report> reportHandler = _ -> {};
+  private Consumer<BustReport> bustHandler = _ -> {};
   private ReportCursor storedCursor;
   private @Nullable RivanneClient client;
   private int clientId;
@@ -60,6 +62,10 @@ final class RecordedClient implements ReportListener {
     reportHandler = handler;
   }
 
+  void setBustHandler(Consumer<BustReport> handler) {
+    bustHandler = handler;
+  }
+
   boolean isConnected() {
     return client != null;
   }
@@ -68,6 +74,12 @@ final class RecordedClient implements ReportListener {
   void expectReport(Report report) {
     missingReportCount += participant.selectsReport(report) ? 1 : 0;
     highestReportEpoch = Math.max(highestReportEpoch, report.epoch());
+  }
+
+  /** As {@link #expectReport}. */
+  void expectBust(BustReport bust) {
+    missingReportCount += participant.selectsBust(bust) ? 1 : 0;
+    highestReportEpoch = Math.max(highestReportEpoch, bust.epoch());
   }
 
   boolean isCaughtUp() {
@@ -144,6 +156,14 @@ final class RecordedClient implements ReportListener {
     storedCursor = cursor;
     missingReportCount--;
     reportHandler.accept(report);
+  }
+
+  @Override
+  public void onBust(BustReport bust, ReportCursor cursor) {
+    context.recordEvent(timeNs -> new Event.BustReceived(timeNs, clientId, bust));
+    storedCursor = cursor;
+    missingReportCount--;
+    bustHandler.accept(bust);
   }
 
   @Override

@@ -55,6 +55,7 @@ public final class Recorder {
   private final RecordedCredentials credentials;
   private final RecordedAdditions additions;
   private final RecordedDayCloser dayCloser;
+  private final RecordedBuster buster;
   private final List<RecordedClient> clients = new ArrayList<>();
   private final Set<String> unreportedSweepIds = new HashSet<>();
   // Connects only at the end, and so shows what has survived all faults.
@@ -70,11 +71,14 @@ public final class Recorder {
     generator = new RequestGenerator(context, scope, System.currentTimeMillis());
     workload = new Workload(context, generator, addTraders(), options.rate());
     dayCloser = new RecordedDayCloser(context);
+    buster = new RecordedBuster(context, options.operator());
     additions = new RecordedAdditions(context, options.credential(), scope);
     credentials = new RecordedCredentials(context, options, scope.lastFirm());
     operator = new RecordedOperator(context, generator, options.operator());
     List<Endpoint.ClientPort> gateways = options.credential().gateways();
-    addReader(Participant.REFERENCE_NAME, gateways).setReportHandler(this::onReferenceReport);
+    RecordedClient reference = addReader(Participant.REFERENCE_NAME, gateways);
+    reference.setReportHandler(this::onReferenceReport);
+    reference.setBustHandler(bust -> clients.forEach(client -> client.expectBust(bust)));
     for (int index = 0; index < Math.min(gateways.size(), MAX_PINNED_READER_COUNT); index++) {
       addReader("reader-" + (index + 1), List.of(gateways.get(index)));
     }
@@ -150,13 +154,15 @@ public final class Recorder {
           credentials.stop();
           additions.stop();
           dayCloser.stop();
+          buster.stop();
           context.runWhen(
               () ->
                   workload.isResolved()
                       && operator.isStopped()
                       && credentials.isStopped()
                       && additions.isIdle()
-                      && dayCloser.isIdle(),
+                      && dayCloser.isIdle()
+                      && buster.isIdle(),
               () -> sweepBooks(end));
         });
     return end;
@@ -190,6 +196,7 @@ public final class Recorder {
     workload.startSending();
     operator.startNextRestriction();
     credentials.startRotating();
+    buster.scheduleBust();
     pollLedger();
     context.scheduleTask(RESTART_INTERVAL, this::restartRandomClient);
   }
@@ -220,6 +227,8 @@ public final class Recorder {
     clients.forEach(client -> client.expectReport(report));
     if (report.kind() == ReportKind.CANCELLED) {
       unreportedSweepIds.remove(report.clientOrderId());
+    } else if (report.kind() == ReportKind.FILL) {
+      buster.addFill(report);
     }
   }
 

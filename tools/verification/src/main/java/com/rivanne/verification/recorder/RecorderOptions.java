@@ -1,6 +1,7 @@
 package com.rivanne.verification.recorder;
 
 import com.rivanne.client.ClientCredential;
+import com.rivanne.verification.event.BustAnswer;
 import com.rivanne.verification.event.Restriction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,9 @@ public record RecorderOptions(
   public interface Operator {
     /** The future fails unless every shard has applied the change. */
     CompletableFuture<?> changeRestriction(Restriction restriction, boolean inForce);
+
+    /** All attempts of one command have the same {@code commandId}. */
+    CompletableFuture<BustAnswer> bustFill(String symbol, long sequence, long commandId);
 
     /** Issues or revokes a credential, and returns the indexes of the gateways that confirm it. */
     CompletableFuture<List<Integer>> changeCredential(

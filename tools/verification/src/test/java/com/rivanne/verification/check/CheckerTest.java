@@ -64,8 +64,13 @@ class CheckerTest {
     record.readLedger(1);
     record.submitRequest(SELL, Reason.NONE);
     record.submitRequest(SELL.toCancel("late"), Reason.ORDER_NOT_LIVE);
+    record.epoch = 2;
+    record.bustTrade(SELL, BUY, 1);
+    record.epoch = 1;
     record.connectClient("reader", ReportTopic.FILLS);
     record.reportFill(SELL, BUY, QUANTITY, 1);
+    record.epoch = 2;
+    List.of(SELL, BUY).forEach(order -> record.reportBust(SELL, order, 1));
     record.addEvent(Event.Finished::new);
     Path path = directory.resolve("record.jsonl.gz");
     try (var file = new RecordFile(path)) {

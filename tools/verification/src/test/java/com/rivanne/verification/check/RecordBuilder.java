@@ -1,5 +1,6 @@
 package com.rivanne.verification.check;
 
+import com.rivanne.client.BustReport;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.Net;
 import com.rivanne.client.OrderQuery;
@@ -14,6 +15,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.Side;
+import com.rivanne.verification.event.BustAnswer;
 import com.rivanne.verification.event.Event;
 import com.rivanne.verification.event.Participant;
 import com.rivanne.verification.event.Restriction;
@@ -232,6 +234,37 @@ final class RecordBuilder {
     acceptOrder(aggressor);
     reportFill(resting, aggressor, QUANTITY, fillSequence);
     netFill(resting, aggressor, QUANTITY);
+  }
+
+  /** Reports the bust of one side of a complete fill at the price of {@code resting}. */
+  void reportBust(Request resting, Request order, long fillSequence) {
+    var bust =
+        new BustReport(
+            epoch,
+            order.firm(),
+            SYMBOL,
+            order.firm(),
+            order.clientOrderId(),
+            order.side(),
+            resting.price(),
+            QUANTITY,
+            fillSequence,
+            reportTime);
+    addEvent(now -> new Event.BustReceived(now, clientId, bust));
+  }
+
+  void answerBust(long fillSequence, BustAnswer.Result result, long bustEpoch) {
+    addEvent(
+        now ->
+            new Event.BustAnswered(now, new BustAnswer(SYMBOL, fillSequence, result, bustEpoch)));
+  }
+
+  /** Answers, reports and nets the bust of a complete fill. */
+  void bustTrade(Request resting, Request aggressor, long fillSequence) {
+    answerBust(fillSequence, BustAnswer.Result.BUSTED, epoch);
+    reportBust(resting, resting, fillSequence);
+    reportBust(resting, aggressor, fillSequence);
+    netFill(resting, aggressor, -QUANTITY);
   }
 
   void settleEpoch() {
