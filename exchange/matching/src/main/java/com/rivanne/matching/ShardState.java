@@ -23,6 +23,8 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.settlement.ShardEpochs;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +133,16 @@ public final class ShardState {
   /** Returns the auctions, only to read. */
   public Auctions getAuctions() {
     return shard.auctions;
+  }
+
+  /**
+   * Returns the number of trades since the shard was created. Unlike the epochs, it omits busts.
+   */
+  public long countTrades() {
+    return Arrays.stream(shard.markets.getBooks())
+        .filter(Objects::nonNull)
+        .mapToLong(OrderBook::getFillCount)
+        .sum();
   }
 
   public TradeBuster getBuster() {

@@ -75,7 +75,7 @@ class TradeBusterTest {
             fills.stream().map(fill -> describeSide(fill, fill.getSequence())).toList());
     assertThat(shard.getState().getEpochs().getFillCount()).isEqualTo(2);
     assertThat(shard.getState().getEpochs().getFillDigest()).isZero();
-    assertThat(shard.getState().findBook(0).getFillCount()).isEqualTo(1);
+    assertThat(shard.getState().countTrades()).isEqualTo(1);
   }
 
   @Test

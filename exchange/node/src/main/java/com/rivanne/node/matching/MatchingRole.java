@@ -105,7 +105,7 @@ public final class MatchingRole implements StateMachineFactory {
             (shard, state) -> {
               ShardEpochs epochs = state.getEpochs();
               total.recordReplica(
-                  shard, epochs.getFillCount(), epochs.getOpenEpoch() - epochs.getSettledEpoch());
+                  shard, state.countTrades(), epochs.getOpenEpoch() - epochs.getSettledEpoch());
             });
   }
 

@@ -44,6 +44,8 @@ public final class BustRules {
   }
 
   /**
+   * Applies every rule.
+   *
    * @param fills both sides of every fill
    * @param answers those of all commands, each of which named a fill that had been reported or one
    *     that never exists
@@ -74,7 +76,7 @@ public final class BustRules {
             && fill.firm() == bust.firm()
             && fill.orderId() == bust.orderId()
             && fill.clientOrderId().equals(bust.clientOrderId())
-            && fill.price().equals(bust.price())
+            && fill.price().compareTo(bust.price()) == 0
             && fill.quantity() == bust.quantity(),
         "a bust has the terms of its fill",
         bust);
