@@ -176,8 +176,8 @@ public final class Simulation {
       CreditOperator operator, Trader reader, Subscription reference, TradingCalendar calendar) {
     List<Long> closeEpochs = calendar.closedDays().stream().map(ClosedDay::closeEpoch).toList();
     List<CreditPeriod> periods = operator.listPeriods();
-    var checker = new CreditChecker(reference.reports(), closeEpochs);
-    int overshootCount = checker.checkLimits(run.history(), reference.reports(), periods);
+    var checker = new CreditChecker(reference, closeEpochs);
+    int overshootCount = checker.checkLimits(run.history(), periods);
     run.coverage().addCount("orders over a credit limit", overshootCount);
     var expected = checker.computeExposures(periods, cluster.getConfig().firmCount());
     waitUntil(

@@ -13,12 +13,16 @@ import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Restriction.Period;
 import com.rivanne.simulation.history.Submission;
+import com.rivanne.simulation.history.Subscription;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Recomputes each firm's exposures from its reports, and checks them against its credit limits.
@@ -31,6 +35,8 @@ public final class CreditChecker {
       List.of(Position::getGross, Position::getLong, Position::getShort);
 
   private final List<Long> closeEpochs;
+  // With the busts, in the order of each shard.
+  private final List<Report> reports;
   // By shard, the firm's position after each of its reports of one day.
   private final Map<FirmDay, Map<Integer, List<Step>>> stepsByFirmDay = new HashMap<>();
   private final Map<Long, Report> confirmationsByOrderId = new HashMap<>();
@@ -41,8 +47,8 @@ public final class CreditChecker {
   private record Step(Report report, Position before, Position after) {}
 
   /**
-   * @param unchosenValue what auctions have traded above the orders' limit prices, which no order
-   *     could be checked for
+   * @param unchosenValue what auctions have traded above the orders' limit prices, and what busts
+   *     have reversed, which no order could be checked for
    */
   private record Position(
       long bought, long sold, long openBuys, long openSells, long unchosenValue) {
@@ -70,9 +76,21 @@ public final class CreditChecker {
   }
 
   /** {@code closeEpochs} has the last epoch of each closed day. */
-  public CreditChecker(List<Report> reports, List<Long> closeEpochs) {
+  public CreditChecker(Subscription reference, List<Long> closeEpochs) {
     this.closeEpochs = closeEpochs;
-    reports.forEach(this::addReport);
+    reports =
+        Stream.concat(reference.reports().stream(), reference.busts().stream())
+            .sorted(Comparator.comparingLong(Report::sequence))
+            .toList();
+    Set<Report> busts = Set.copyOf(reference.busts());
+    for (Report report : reports) {
+      if (busts.contains(report)) {
+        long value = report.price() * report.quantity();
+        addStep(report, -value, 0, value);
+      } else {
+        addReport(report);
+      }
+    }
   }
 
   /** Returns the exposures of the limited firms on the open day, when no auction is running. */
@@ -103,7 +121,7 @@ public final class CreditChecker {
   }
 
   /** Returns the number of accepted orders after which an exposure was over its limit. */
-  public int checkLimits(History history, List<Report> reports, List<CreditPeriod> periods) {
+  public int checkLimits(History history, List<CreditPeriod> periods) {
     history.getKeys().stream()
         .flatMap(key -> history.getSubmissions(key).stream())
         .forEach(submission -> checkRefusal(history, submission, periods));
@@ -200,6 +218,10 @@ public final class CreditChecker {
     openValuesByOrderId.put(report.orderId(), openValue);
     long tradedValue = report.kind() == ReportKind.FILL ? report.price() * report.quantity() : 0;
     long unchosenValue = report.auctionFill() ? Math.max(0, tradedValue + openChange) : 0;
+    addStep(report, tradedValue, openChange, unchosenValue);
+  }
+
+  private void addStep(Report report, long tradedValue, long openChange, long unchosenValue) {
     int day = (int) closeEpochs.stream().filter(epoch -> epoch < report.epoch()).count();
     List<Step> steps =
         stepsByFirmDay
