@@ -235,6 +235,8 @@ class ClientProtocolFuzzTest {
             case CLUSTER_IDENTITY -> decoder.readClusterId();
             case GATEWAY_LIST -> decoder.readGatewayList();
             case PRESENCE -> decoder.readPresence();
+            case CREDIT_QUERY -> decoder.readCreditQuery();
+            case CREDIT_USAGE -> decoder.readCreditUsage();
             case HEARTBEAT -> {}
           }
         });
