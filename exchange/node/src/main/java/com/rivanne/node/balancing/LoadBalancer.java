@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>Each matching node measures every shard's share of its log bytes up to 50 times a second. That
  * share has the same skew in light traffic as in a burst, so a cluster is balanced before the burst
  * arrives. Below 64 KiB/s, about 5,000 requests/s, it does nothing, and after 30 s of that leaders
- * return to their preferred replicas.
+ * return to their preferred replicas. In a burst, {@link LoopCalibration} corrects these estimates
+ * by the loops' busy time.
  *
  * <table>
  *   <caption>The decisions</caption>
@@ -77,6 +78,7 @@ public final class LoadBalancer {
   private final NodeConfig node;
   private final NodeReplicas replicas;
   private final LoadMeter meter;
+  private final LoopMeter loopMeter;
   private final LoadExchange exchange;
   private final LeaderSlowStart slowStart = new LeaderSlowStart();
   private final RateLimiter planLimiter;
@@ -94,6 +96,7 @@ public final class LoadBalancer {
     this.replicas = replicas;
     this.meter = meter;
     this.cluster = cluster;
+    loopMeter = new LoopMeter(host.getEventLoops());
     exchange = new LoadExchange(host, this::onReport);
     unreadyTimeNs = loop.getTimeNs();
     changeTimeNs = unreadyTimeNs;
@@ -136,6 +139,7 @@ public final class LoadBalancer {
     boolean roundDue = ++sampleCount % SAMPLES_PER_ROUND == 0;
     if (roundDue) {
       roundStartLeaderCount = leaderCount;
+      loopMeter.addSample(getLoad(samples));
       slowStart.raiseLimits(exchange.getPeerLoads());
     }
     // After a surge, the plan must not wait for a round.
@@ -169,7 +173,7 @@ public final class LoadBalancer {
   private void onReport(int peerId) {
     if (peerId < node.id()) {
       List<ReplicaLoad> samples = replicas.getLoads();
-      findPeerAssignment(new NodeLoad(node.eventLoopCount(), meter.getLoads(samples)))
+      findPeerAssignment(getLoad(samples))
           .ifPresent(assignment -> moveReplicas(samples, assignment));
     }
   }
@@ -186,7 +190,7 @@ public final class LoadBalancer {
     if (!limiter.hasUnit(loop.getTimeNs())) {
       return local.shards();
     }
-    List<ShardLoad> assignment = LoopPlanner.assignLoops(local);
+    List<ShardLoad> assignment = LoopPlanner.assignLoops(local, exchange.getPeerLoads().values().stream().filter(local::hasSameShardsAndLoops).toList());
     if (!assignment.equals(local.shards())) {
       limiter.acquireUnits(1, loop.getTimeNs());
     }
@@ -196,13 +200,17 @@ public final class LoadBalancer {
   /** Returns a load without shards unless the node is ready and busy enough to measure. */
   private NodeLoad measureLoad(List<ReplicaLoad> samples) {
     long nowNs = loop.getTimeNs();
-    NodeLoad load = new NodeLoad(node.eventLoopCount(), meter.getLoads(samples));
+    NodeLoad load = getLoad(samples);
     if (!load.shards().isEmpty()) {
       loadedTimeNs = OptionalLong.of(nowNs);
     }
     replicas.setLeadersBalanced(
         loadedTimeNs.isPresent() && nowNs - loadedTimeNs.getAsLong() < IDLE_TIMEOUT_NS);
     return load;
+  }
+
+  private NodeLoad getLoad(List<ReplicaLoad> samples) {
+    return new NodeLoad(loopMeter.getLoads(), meter.getLoads(samples));
   }
 
   private void moveReplicas(List<ReplicaLoad> samples, List<ShardLoad> assignment) {
@@ -229,8 +237,7 @@ public final class LoadBalancer {
 
   /** {@code assignment} lists the same shards as {@code local}. */
   private static NodeLoad applyAssignment(NodeLoad local, List<ShardLoad> assignment) {
-    return new NodeLoad(
-        local.loopCount(),
+    return local.withShards(
         IntStream.range(0, assignment.size())
             .mapToObj(
                 index -> local.shards().get(index).withLoopIndex(assignment.get(index).loopIndex()))

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Assigns a node's shards to its event loops by greedy local search from the current assignment, so
@@ -24,6 +25,7 @@ final class LoopPlanner {
   private final List<ShardLoad> shards;
   private final long[] loopWeights;
   private final long evenLeaderWeight;
+  private final double hotShardWeight;
 
   private LoopPlanner(NodeLoad node) {
     shards = new ArrayList<>(node.shards());
@@ -33,11 +35,21 @@ final class LoopPlanner {
             / node.loopCount()
             / REPLICA_COUNT;
     shards.forEach(shard -> loopWeights[shard.loopIndex()] += getWeight(shard));
+    hotShardWeight = HOT_SHARD_FACTOR * Arrays.stream(loopWeights).average().orElseThrow();
   }
 
-  /** Returns the shards of {@code node}, each with the loop on which it should run. */
-  static List<ShardLoad> assignLoops(NodeLoad node) {
+  /**
+   * Returns the shards of {@code node}, each with the loop on which it should run.
+   *
+   * @param peers the nodes that copy the assignment
+   */
+  static List<ShardLoad> assignLoops(NodeLoad node, List<NodeLoad> peers) {
     LoopPlanner planner = new LoopPlanner(node);
+    List<NodeLoad> nodes =
+        Stream.concat(Stream.of(node), peers.stream().map(peer -> peer.convertWeights(node)))
+            .toList();
+    LoopCalibration calibration = LoopCalibration.measureNodes(nodes);
+    planner.calibrateLoops(nodes, calibration);
     long initialMaxWeight = planner.getMaxSharedWeight();
     // Each move lowers the sum of the squared loop weights, so the search ends.
     boolean moved;
@@ -45,7 +57,7 @@ final class LoopPlanner {
       moved = planner.moveOneShard();
     } while (moved);
     return hasHotShardOnSharedLoop(node)
-            || planner.getMaxSharedWeight() < (1 - MIN_PLAN_GAIN) * initialMaxWeight
+            || planner.getMaxSharedWeight() < (1 - calibration.scaleThreshold(MIN_PLAN_GAIN)) * initialMaxWeight
         ? planner.shards
         : node.shards();
   }
@@ -54,16 +66,36 @@ final class LoopPlanner {
     return node.shards().stream().anyMatch(new LoopPlanner(node)::isHotAndSharingLoop);
   }
 
+  /** Weighs each loop on the node where it is busiest, but leaves the loop of a hot shard to it. */
+  private void calibrateLoops(List<NodeLoad> nodes, LoopCalibration calibration) {
+    for (int loopIndex : listLoopsWithoutHotShard()) {
+      long maxWeight =
+          nodes.stream()
+              .mapToLong(node -> calibration.computeLoopWeight(node, loopIndex))
+              .max()
+              .orElseThrow();
+      long excessWeight = removeEvenLeaderShare(maxWeight) - loopWeights[loopIndex];
+      loopWeights[loopIndex] += Math.round(calibration.trust() * (double) excessWeight);
+    }
+  }
+
+  private List<Integer> listLoopsWithoutHotShard() {
+    return IntStream.range(0, loopWeights.length)
+        .filter(loop -> shards.stream().noneMatch(shard -> shard.loopIndex() == loop && isHot(shard)))
+        .boxed()
+        .toList();
+  }
+
   /** Moves a shard to the lightest loop from the heaviest loop that has one that fits. */
   private boolean moveOneShard() {
     int lightestLoop =
-        IntStream.range(0, loopWeights.length)
-            .boxed()
+        listLoopsWithoutHotShard().stream()
             .min(Comparator.comparingLong(loop -> loopWeights[loop]))
             .orElseThrow();
     ToLongFunction<ShardLoad> gap = shard -> getLoopWeight(shard) - loopWeights[lightestLoop];
     Optional<ShardLoad> best =
         shards.stream()
+            .filter(this::isSharingLoop)
             .filter(shard -> getWeight(shard) > 0 && getWeight(shard) < gap.applyAsLong(shard))
             .filter(shard -> gap.applyAsLong(shard) > MIN_MOVE_GAP * getLoopWeight(shard))
             .min(
@@ -82,8 +114,16 @@ final class LoopPlanner {
   }
 
   private boolean isHotAndSharingLoop(ShardLoad shard) {
-    return getWeight(shard) > HOT_SHARD_FACTOR * Arrays.stream(loopWeights).average().orElseThrow()
-        && getWeight(shard) < getLoopWeight(shard);
+    return isHot(shard) && isSharingLoop(shard);
+  }
+
+  private boolean isHot(ShardLoad shard) {
+    return getWeight(shard) > hotShardWeight;
+  }
+
+  private boolean isSharingLoop(ShardLoad shard) {
+    return shards.stream()
+        .anyMatch(other -> other.loopIndex() == shard.loopIndex() && other.shard() != shard.shard());
   }
 
   /**
@@ -92,7 +132,11 @@ final class LoopPlanner {
    */
   private long getWeight(ShardLoad shard) {
     long excessWeight = Math.max(0, shard.getLeaderWeight() - evenLeaderWeight);
-    return shard.weight() + excessWeight * REPLICA_COUNT / (REPLICA_COUNT + 1);
+    return shard.weight() + removeEvenLeaderShare(excessWeight);
+  }
+
+  private static long removeEvenLeaderShare(long weight) {
+    return weight * REPLICA_COUNT / (REPLICA_COUNT + 1);
   }
 
   private long getLoopWeight(ShardLoad shard) {
@@ -102,7 +146,7 @@ final class LoopPlanner {
   /** Leaves out the loops with a single shard, which no move can make lighter. */
   private long getMaxSharedWeight() {
     return shards.stream()
-        .filter(shard -> getWeight(shard) < getLoopWeight(shard))
+        .filter(this::isSharingLoop)
         .mapToLong(this::getLoopWeight)
         .max()
         .orElse(0);

@@ -10,26 +10,37 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** The replicas of one matching node, in order of shard. It is also the frame of a load report. */
-record NodeLoad(int loopCount, List<ShardLoad> shards) {
-  private static final int VERSION = 1;
+/**
+ * The event loops of one matching node, and its replicas in order of shard. It is also the frame of
+ * a load report.
+ */
+record NodeLoad(List<LoopLoad> loops, List<ShardLoad> shards) {
+  private static final int VERSION = 2;
 
   static NodeLoad readFrom(ByteReader frame) {
     FormatVersions.checkVersion(frame, VERSION, "load report");
-    return new NodeLoad(frame.readVarInt(), ListCodec.readList(frame, ShardLoad::readFrom));
+    return new NodeLoad(ListCodec.readList(frame, LoopLoad::readFrom), ListCodec.readList(frame, ShardLoad::readFrom));
   }
 
   void send(Connection connection) {
     ByteWriter frame = connection.beginFrame();
     frame.writeByte(VERSION);
-    frame.writeVarInt(loopCount);
+    ListCodec.writeList(frame, loops, LoopLoad::writeTo);
     ListCodec.writeList(frame, shards, ShardLoad::writeTo);
     connection.endFrame();
   }
 
+  int loopCount() {
+    return loops.size();
+  }
+
+  NodeLoad withShards(List<ShardLoad> newShards) {
+    return new NodeLoad(loops, newShards);
+  }
+
   /** Returns whether both nodes can use one assignment of shards to loops. */
   boolean hasSameShardsAndLoops(NodeLoad other) {
-    return loopCount == other.loopCount && listShardNumbers().equals(other.listShardNumbers());
+    return loopCount() == other.loopCount() && listShardNumbers().equals(other.listShardNumbers());
   }
 
   /**
@@ -44,12 +55,13 @@ record NodeLoad(int loopCount, List<ShardLoad> shards) {
       Optional<Long> weight = reference.findShard(load.shard()).map(ShardLoad::weight);
       converted.add(load.withWeight(weight.orElse(Math.round(scale * (double) load.weight()))));
     }
-    return new NodeLoad(loopCount, converted);
+    return new NodeLoad(
+ loops.stream().map(loop -> new LoopLoad(loop.busyShare(), scale * loop.meanWeight())).toList(), converted);
   }
 
   /** Returns the weight of the loop that owns {@code shard}, with the cost of leading. */
-  Optional<Long> findLoopWeight(int shard) {
-    return findShard(shard).map(load -> sumLoopWeight(load.loopIndex()));
+  Optional<Long> findLoopWeight(int shard, LoopCalibration calibration) {
+    return findShard(shard).map(load -> calibration.computeLoopWeight(this, load.loopIndex()));
   }
 
   /** Returns the fraction of the node's weight that the {@code selected} shards have. */
@@ -74,7 +86,8 @@ record NodeLoad(int loopCount, List<ShardLoad> shards) {
         .sum();
   }
 
-  private long sumLoopWeight(int loopIndex) {
+  /** Returns the weight of a loop's shards, with the cost of leading. */
+  long sumShardWeights(int loopIndex) {
     return shards.stream()
         .filter(load -> load.loopIndex() == loopIndex)
         .mapToLong(load -> load.weight() + (load.leading() ? load.getLeaderWeight() : 0))

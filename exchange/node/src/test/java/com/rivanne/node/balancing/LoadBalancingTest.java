@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.replication.host.ReplicaLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class LoadBalancingTest {
   private static final int SHARD_COUNT = 64;
   private static final int LOOP_COUNT = 5;
+  private static final List<LoopLoad> IDLE_LOOPS = Collections.nCopies(LOOP_COUNT, new LoopLoad(0, 0));
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final LoadMeter meter = new LoadMeter(1000);
@@ -139,7 +141,7 @@ class LoadBalancingTest {
               double totalRate = (nodeId + 1) * Arrays.stream(rates).sum();
               assertThat(node.shards())
                   .allMatch(
-                      load -> node.findLoopWeight(load.shard()).orElseThrow() < 0.36 * totalRate);
+                      load -> node.sumShardWeights(load.loopIndex()) < 0.36 * totalRate);
             });
   }
 
@@ -163,7 +165,7 @@ class LoadBalancingTest {
 
   private NodeLoad createNodeLoad(int nodeId, int[] leaderIds) {
     return new NodeLoad(
-        LOOP_COUNT,
+        IDLE_LOOPS,
         IntStream.range(0, SHARD_COUNT)
             .mapToObj(
                 shard ->
@@ -190,7 +192,7 @@ class LoadBalancingTest {
       nowNs += windowNs;
       meter.addSample(samples, nowNs);
       for (ShardLoad load :
-          LoopPlanner.assignLoops(new NodeLoad(LOOP_COUNT, meter.getLoads(samples)))) {
+          LoopPlanner.assignLoops(new NodeLoad(IDLE_LOOPS, meter.getLoads(samples)), List.of())) {
         moveCount += loopIndexes[load.shard()] == load.loopIndex() ? 0 : 1;
         loopIndexes[load.shard()] = load.loopIndex();
       }
