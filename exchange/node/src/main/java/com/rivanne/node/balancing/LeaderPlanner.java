@@ -45,13 +45,16 @@ final class LeaderPlanner {
       // A heavier peer may be handing a shard to the same node at this moment.
       boolean isHeaviest =
           peers.values().stream()
-              .allMatch(peer -> peer.findLoopWeight(shard.shard(), calibration).orElse(0L) < localWeight);
+              .allMatch(
+                  peer -> peer.findLoopWeight(shard.shard(), calibration).orElse(0L) < localWeight);
       double maxShiftedGap = isHeaviest ? MAX_SHIFTED_GAP : MAX_SHIFTED_GAP / 2;
       long shiftedWeight = shard.getLeaderWeight();
       peers.forEach(
           (nodeId, peer) -> {
-            long gap = localWeight - peer.findLoopWeight(shard.shard(), calibration).orElse(localWeight);
-            if (gap > calibration.scaleThreshold(MIN_GAP) * localWeight && shiftedWeight < maxShiftedGap * gap) {
+            long gap =
+                localWeight - peer.findLoopWeight(shard.shard(), calibration).orElse(localWeight);
+            if (gap > calibration.scaleThreshold(MIN_GAP) * localWeight
+                && shiftedWeight < maxShiftedGap * gap) {
               long gain = Math.min(shiftedWeight, gap - shiftedWeight);
               transfers.add(new Transfer(shard.shard(), nodeId, gain));
             }

@@ -35,22 +35,22 @@ import org.slf4j.LoggerFactory;
  *   <caption>The decisions</caption>
  *   <tr><th>Decision<th>Taken when<th>Effect on the shard
  *   <tr><td>Move shards to other event loops<td>The heaviest loop with several shards would get 7%
- *       lighter; at most four times at once, then every 5 s<td>A leader pauses until its entries
+ *       lighter (4% in a burst); at most four times at once, then every 5 s, or every second for 15%<td>A leader pauses until its entries
  *       in flight have committed. A follower does not pause. There is no election.
  *   <tr><td>Give a shard a loop of its own<td>It alone outweighs the mean loop by 10%; at most
  *       once a second<td>None; the loop's other shards move.
  *   <tr><td>Let the other loops encode a loop's reports and serve its gateway sockets<td>A shard
  *       that it leads gets 600,000 requests/s in 100 ms; until it has had under half of that for 1
  *       s<td>None; gateways do not notice. A link between hosts has its own thread already.
- *   <tr><td>Transfer a leadership<td>The leader's loop is 12% heavier than a follower's; one every
+ *   <tr><td>Transfer a leadership<td>The leader's loop is 12% heavier than a follower's (7% in a burst); one every
  *       0.4 s. A node that has just caught up may lead 2.5% more of the traffic each second.<td>A
  *       pause of about three syncs
  * </table>
  *
- * <p>Shares are averaged over 5 s. The average starts again if one shard's share is 8 points too
- * high for 600 ms, or 18 points in three samples, which take 60 ms in a burst. One shard decides
- * its requests on one loop. A node that takes over a failed node's shards moves nothing for a
- * second, while their backlogs drain.
+ * <p>Shares are averaged over 5 s. A shard's average starts again if its share is 8 points too high
+ * for 600 ms, or 18 points in three samples, which take 60 ms in a burst. One shard decides its
+ * requests on one loop. A node that takes over a failed node's shards moves nothing for a second,
+ * while their backlogs drain.
  *
  * <p>Loop {@code i} of a node talks to loop {@code i} of its peers. A node forwards between its
  * threads whatever arrives on a loop that does not own the shard. Gateways and the ledger connect
@@ -67,9 +67,9 @@ public final class LoadBalancer {
   // A token bucket for new assignments. Overload distorts the shares, and moves cannot remove it.
   private static final double PLANS_PER_SECOND = 0.2;
   private static final long PLAN_BURST_NS = TimeUnit.SECONDS.toNanos(20);
-  // A hot shard on a shared loop cannot wait for that bucket, so it has another.
-  private static final double HOT_PLANS_PER_SECOND = 1;
-  private static final long HOT_PLAN_BURST_NS = TimeUnit.SECONDS.toNanos(2);
+  // An urgent plan cannot wait for that bucket, so it has another.
+  private static final double URGENT_PLANS_PER_SECOND = 1;
+  private static final long URGENT_PLAN_BURST_NS = TimeUnit.SECONDS.toNanos(3);
   // After this long without load, leaders return to their preferred replicas.
   private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -82,7 +82,7 @@ public final class LoadBalancer {
   private final LoadExchange exchange;
   private final LeaderSlowStart slowStart = new LeaderSlowStart();
   private final RateLimiter planLimiter;
-  private final RateLimiter hotPlanLimiter;
+  private final RateLimiter urgentPlanLimiter;
   private long sampleCount;
   private long roundStartLeaderCount;
   private long unreadyTimeNs;
@@ -101,7 +101,8 @@ public final class LoadBalancer {
     unreadyTimeNs = loop.getTimeNs();
     changeTimeNs = unreadyTimeNs;
     planLimiter = new RateLimiter(PLANS_PER_SECOND, PLAN_BURST_NS, unreadyTimeNs);
-    hotPlanLimiter = new RateLimiter(HOT_PLANS_PER_SECOND, HOT_PLAN_BURST_NS, unreadyTimeNs);
+    urgentPlanLimiter =
+        new RateLimiter(URGENT_PLANS_PER_SECOND, URGENT_PLAN_BURST_NS, unreadyTimeNs);
   }
 
   /** Balances whenever the node's logs grow by at least {@code minBytesPerSecond}. */
@@ -186,15 +187,15 @@ public final class LoadBalancer {
   }
 
   private List<ShardLoad> planAssignment(NodeLoad local) {
-    RateLimiter limiter = LoopPlanner.hasHotShardOnSharedLoop(local) ? hotPlanLimiter : planLimiter;
-    if (!limiter.hasUnit(loop.getTimeNs())) {
+    List<NodeLoad> peers =
+        exchange.getPeerLoads().values().stream().filter(local::hasSameShardsAndLoops).toList();
+    LoopPlanner.Plan plan = LoopPlanner.assignLoops(local, peers);
+    RateLimiter limiter = plan.isUrgent() ? urgentPlanLimiter : planLimiter;
+    if (plan.shards().equals(local.shards()) || !limiter.hasUnit(loop.getTimeNs())) {
       return local.shards();
     }
-    List<ShardLoad> assignment = LoopPlanner.assignLoops(local, exchange.getPeerLoads().values().stream().filter(local::hasSameShardsAndLoops).toList());
-    if (!assignment.equals(local.shards())) {
-      limiter.acquireUnits(1, loop.getTimeNs());
-    }
-    return assignment;
+    limiter.acquireUnits(1, loop.getTimeNs());
+    return plan.shards();
   }
 
   /** Returns a load without shards unless the node is ready and busy enough to measure. */

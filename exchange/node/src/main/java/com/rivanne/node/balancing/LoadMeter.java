@@ -1,5 +1,6 @@
 package com.rivanne.node.balancing;
 
+import com.rivanne.node.balancing.ShareEstimate.Window;
 import com.rivanne.replication.host.ReplicaLoad;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,34 +13,25 @@ import java.util.stream.Collectors;
  * Estimates each shard's share of a node's load from the growth of its log. That growth has the
  * same skew in light traffic as in a burst, which CPU time does not have.
  *
- * <p>Shares are averaged over seconds, because queues make short windows erratic. The average
- * starts again when one shard stays far above its share for several windows, as it does on news.
+ * <p>When a shard surges, the others keep the proportions of their long averages.
  */
 final class LoadMeter {
-  private static final int MIN_WINDOW_COUNT = 3;
-  private static final long AVERAGING_NS = TimeUnit.SECONDS.toNanos(5);
-  // At low rates, where windows are long, this lengthens the average.
-  private static final double MAX_WINDOW_WEIGHT = 0.04;
   private static final int MAX_WINDOW_SECONDS = 4;
-  // The rise of one shard's share that counts as a surge.
-  private static final double MIN_SURGE = 0.08;
-  private static final long MIN_SURGE_NS = TimeUnit.MILLISECONDS.toNanos(600);
-  // A surge of this size overloads a shared loop at once, so it need not last as long.
-  private static final double STEEP_SURGE = 0.18;
+  // The node's rate is averaged this many times faster than the shares.
+  private static final int RATE_WEIGHT_FACTOR = 10;
   // A shard also costs time for each log entry, however small. This is that cost as a fraction of
   // the mean share.
   private static final double FIXED_COST_FACTOR = 0.25;
+  // Keeps the proportions of the other shards while new averages claim all bytes.
+  private static final double MIN_OLD_SHARE = 0.01;
   private static final double WEIGHT_SCALE = 1e6;
 
-  private record Window(Map<Integer, Double> shares, long durationNs) {}
-
   private final long minWindowBytes;
-  private final Map<Integer, Double> meanShares = new TreeMap<>();
-  // The latest windows, from the start of a possible surge.
-  private final List<Window> surgeWindows = new ArrayList<>();
+  private final Map<Integer, ShareEstimate> estimates = new TreeMap<>();
   private Map<Integer, Long> windowStartBytes = Map.of();
   private long windowStartNs;
   private long windowCount;
+  private double meanBytesPerNs;
 
   LoadMeter(long minBytesPerSecond) {
     minWindowBytes = minBytesPerSecond * MAX_WINDOW_SECONDS;
@@ -48,34 +40,32 @@ final class LoadMeter {
   /** Forgets all samples. */
   void reset(List<ReplicaLoad> replicas, long nowNs) {
     windowCount = 0;
-    surgeWindows.clear();
+    meanBytesPerNs = 0;
+    estimates.clear();
     startWindow(replicas, nowNs);
   }
 
   /** Ends the current window if it holds enough bytes, which bounds the noise at any rate. */
   void addSample(List<ReplicaLoad> replicas, long nowNs) {
     long totalBytes = replicas.stream().mapToLong(this::countWindowBytes).sum();
+    long durationNs = Math.max(1, nowNs - windowStartNs);
     if (totalBytes >= minWindowBytes) {
-      Map<Integer, Double> shares = new TreeMap<>();
-      replicas.forEach(
-          replica ->
-              shares.put(
-                  replica.groupId(), (double) countWindowBytes(replica) / (double) totalBytes));
-      addWindow(new Window(shares, nowNs - windowStartNs));
+      double usualBytes = Math.max((double) totalBytes, meanBytesPerNs * (double) durationNs);
+      addWindow(replicas, new Window(totalBytes, usualBytes, durationNs));
       startWindow(replicas, nowNs);
-    } else if (nowNs - windowStartNs > TimeUnit.SECONDS.toNanos(MAX_WINDOW_SECONDS)) {
+    } else if (durationNs > TimeUnit.SECONDS.toNanos(MAX_WINDOW_SECONDS)) {
       reset(replicas, nowNs);
     }
   }
 
   /** Returns nothing while the node is too idle to measure. */
   List<ShardLoad> getLoads(List<ReplicaLoad> replicas) {
-    if (windowCount < MIN_WINDOW_COUNT) {
+    if (windowCount < ShareEstimate.MIN_WINDOW_COUNT) {
       return List.of();
     }
     List<ShardLoad> loads = new ArrayList<>();
     for (ReplicaLoad replica : replicas) {
-      double cost = getMeanShare(replica.groupId()) + FIXED_COST_FACTOR / replicas.size();
+      double cost = getEstimate(replica).getMeanShare() + FIXED_COST_FACTOR / replicas.size();
       loads.add(
           new ShardLoad(
               replica.groupId(),
@@ -86,69 +76,38 @@ final class LoadMeter {
     return loads;
   }
 
-  /** Returns whether the average has only just started, as after a surge. */
+  /** Returns whether a shard's average has only just started, as after a surge. */
   boolean isAverageNew() {
-    return windowCount >= MIN_WINDOW_COUNT && windowCount <= 2 * MIN_WINDOW_COUNT;
+    return windowCount >= ShareEstimate.MIN_WINDOW_COUNT
+        && estimates.values().stream().anyMatch(ShareEstimate::isNew);
   }
 
-  private void addWindow(Window window) {
-    surgeWindows.add(window);
-    long surgeNs = surgeWindows.stream().mapToLong(Window::durationNs).sum();
-    List<Window> surge =
-        findSurge(surgeNs >= MIN_SURGE_NS ? MIN_SURGE : STEEP_SURGE, MIN_WINDOW_COUNT);
-    if (surge.isEmpty()) {
-      if (findSurge(MIN_SURGE, 1).isEmpty()) {
-        surgeWindows.clear();
-      }
-      addToMean(window);
-    } else {
-      windowCount = 0;
-      surge.forEach(this::addToMean);
-      surgeWindows.clear();
-    }
-  }
-
-  /**
-   * Finds a shard that exceeds its mean share by {@code rise} in {@code minCount} surge windows,
-   * and on average since the first of them, because a stall leaves windows without its bytes.
-   * Returns the windows from that first one on, or none.
-   */
-  private List<Window> findSurge(double rise, int minCount) {
-    for (int shard : surgeWindows.getLast().shares().keySet()) {
-      double threshold = getMeanShare(shard) + rise;
-      int startIndex = 0;
-      int exceedingCount = 0;
-      double excessSum = 0;
-      for (Window window : surgeWindows) {
-        double excess = window.shares().getOrDefault(shard, 0.0) - threshold;
-        exceedingCount += excess > 0 ? 1 : 0;
-        if (exceedingCount == 0) {
-          startIndex++;
-        } else {
-          excessSum += excess;
-        }
-      }
-      if (exceedingCount >= minCount && excessSum > 0) {
-        return surgeWindows.subList(startIndex, surgeWindows.size());
-      }
-    }
-    return List.of();
-  }
-
-  /** An arithmetic mean that turns into an exponential moving average. */
-  private void addToMean(Window window) {
+  private void addWindow(List<ReplicaLoad> replicas, Window window) {
     windowCount++;
-    double movingWeight = Math.min(MAX_WINDOW_WEIGHT, (double) window.durationNs() / AVERAGING_NS);
-    double weight = Math.max(1.0 / windowCount, movingWeight);
-    window
-        .shares()
-        .forEach(
-            (shard, share) ->
-                meanShares.put(shard, weight * share + (1 - weight) * getMeanShare(shard)));
+    double rateWeight = RATE_WEIGHT_FACTOR * Window.computeWeight(window.durationNs());
+    meanBytesPerNs +=
+        rateWeight * ((double) window.totalBytes() / (double) window.durationNs() - meanBytesPerNs);
+    estimates.keySet().retainAll(windowStartBytes.keySet());
+    double newShareSum = 0;
+    List<ShareEstimate> oldEstimates = new ArrayList<>();
+    for (ReplicaLoad replica : replicas) {
+      ShareEstimate estimate = getEstimate(replica);
+      estimate.addWindow(countWindowBytes(replica), window);
+      if (estimate.isNew()) {
+        newShareSum += estimate.getMeanShare();
+      } else {
+        oldEstimates.add(estimate);
+      }
+    }
+    double oldShareSum = oldEstimates.stream().mapToDouble(ShareEstimate::getMeanShare).sum();
+    if (oldShareSum > 0) {
+      double factor = Math.max(MIN_OLD_SHARE, 1 - newShareSum) / oldShareSum;
+      oldEstimates.forEach(estimate -> estimate.scaleMeanShare(factor));
+    }
   }
 
-  private double getMeanShare(int shard) {
-    return meanShares.getOrDefault(shard, 0.0);
+  private ShareEstimate getEstimate(ReplicaLoad replica) {
+    return estimates.computeIfAbsent(replica.groupId(), _ -> new ShareEstimate());
   }
 
   private long countWindowBytes(ReplicaLoad replica) {

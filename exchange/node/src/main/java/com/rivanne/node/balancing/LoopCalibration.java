@@ -26,7 +26,8 @@ record LoopCalibration(double trust, double weightPerDemand) {
       return NONE;
     }
     double trust =
-        (maxBusyShare - MIN_TRUSTED_BUSY_SHARE) / (FULLY_TRUSTED_BUSY_SHARE - MIN_TRUSTED_BUSY_SHARE);
+        (maxBusyShare - MIN_TRUSTED_BUSY_SHARE)
+            / (FULLY_TRUSTED_BUSY_SHARE - MIN_TRUSTED_BUSY_SHARE);
     return new LoopCalibration(
         Math.min(1, trust),
         streamLoops(nodes).mapToDouble(LoopLoad::meanWeight).sum()

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 final class LoopPlanner {
   // Fractions of the heaviest shared loop's weight.
   private static final double MIN_PLAN_GAIN = 0.07;
+  private static final double URGENT_PLAN_GAIN = 0.15;
   private static final double MIN_MOVE_GAP = 0.03;
   // A shard this many times heavier than the mean loop gets a loop to itself, whatever the gain.
   private static final double HOT_SHARD_FACTOR = 1.1;
@@ -39,31 +40,35 @@ final class LoopPlanner {
   }
 
   /**
-   * Returns the shards of {@code node}, each with the loop on which it should run.
+   * The shards of a node, each with the loop on which it should run.
    *
-   * @param peers the nodes that copy the assignment
+   * @param isUrgent whether a hot shard gets its loop, or the heaviest loop gets much lighter
    */
-  static List<ShardLoad> assignLoops(NodeLoad node, List<NodeLoad> peers) {
+  record Plan(List<ShardLoad> shards, boolean isUrgent) {}
+
+  /** {@code peers} are the nodes that copy the assignment of {@code node}. */
+  static Plan assignLoops(NodeLoad node, List<NodeLoad> peers) {
     LoopPlanner planner = new LoopPlanner(node);
     List<NodeLoad> nodes =
         Stream.concat(Stream.of(node), peers.stream().map(peer -> peer.convertWeights(node)))
             .toList();
     LoopCalibration calibration = LoopCalibration.measureNodes(nodes);
     planner.calibrateLoops(nodes, calibration);
+    boolean hasHotShardOnSharedLoop = node.shards().stream().anyMatch(planner::isHotAndSharingLoop);
     long initialMaxWeight = planner.getMaxSharedWeight();
     // Each move lowers the sum of the squared loop weights, so the search ends.
     boolean moved;
     do {
       moved = planner.moveOneShard();
     } while (moved);
-    return hasHotShardOnSharedLoop(node)
-            || planner.getMaxSharedWeight() < (1 - calibration.scaleThreshold(MIN_PLAN_GAIN)) * initialMaxWeight
-        ? planner.shards
-        : node.shards();
-  }
-
-  static boolean hasHotShardOnSharedLoop(NodeLoad node) {
-    return node.shards().stream().anyMatch(new LoopPlanner(node)::isHotAndSharingLoop);
+    double gain =
+        1 - (double) planner.getMaxSharedWeight() / (double) Math.max(1, initialMaxWeight);
+    boolean isUrgent = hasHotShardOnSharedLoop || gain > URGENT_PLAN_GAIN;
+    return new Plan(
+        isUrgent || gain > calibration.scaleThreshold(MIN_PLAN_GAIN)
+            ? planner.shards
+            : node.shards(),
+        isUrgent);
   }
 
   /** Weighs each loop on the node where it is busiest, but leaves the loop of a hot shard to it. */
@@ -81,7 +86,8 @@ final class LoopPlanner {
 
   private List<Integer> listLoopsWithoutHotShard() {
     return IntStream.range(0, loopWeights.length)
-        .filter(loop -> shards.stream().noneMatch(shard -> shard.loopIndex() == loop && isHot(shard)))
+        .filter(
+            loop -> shards.stream().noneMatch(shard -> shard.loopIndex() == loop && isHot(shard)))
         .boxed()
         .toList();
   }
@@ -123,7 +129,8 @@ final class LoopPlanner {
 
   private boolean isSharingLoop(ShardLoad shard) {
     return shards.stream()
-        .anyMatch(other -> other.loopIndex() == shard.loopIndex() && other.shard() != shard.shard());
+        .anyMatch(
+            other -> other.loopIndex() == shard.loopIndex() && other.shard() != shard.shard());
   }
 
   /**

@@ -19,7 +19,9 @@ record NodeLoad(List<LoopLoad> loops, List<ShardLoad> shards) {
 
   static NodeLoad readFrom(ByteReader frame) {
     FormatVersions.checkVersion(frame, VERSION, "load report");
-    return new NodeLoad(ListCodec.readList(frame, LoopLoad::readFrom), ListCodec.readList(frame, ShardLoad::readFrom));
+    return new NodeLoad(
+        ListCodec.readList(frame, LoopLoad::readFrom),
+        ListCodec.readList(frame, ShardLoad::readFrom));
   }
 
   void send(Connection connection) {
@@ -56,7 +58,10 @@ record NodeLoad(List<LoopLoad> loops, List<ShardLoad> shards) {
       converted.add(load.withWeight(weight.orElse(Math.round(scale * (double) load.weight()))));
     }
     return new NodeLoad(
- loops.stream().map(loop -> new LoopLoad(loop.busyShare(), scale * loop.meanWeight())).toList(), converted);
+        loops.stream()
+            .map(loop -> new LoopLoad(loop.busyShare(), scale * loop.meanWeight()))
+            .toList(),
+        converted);
   }
 
   /** Returns the weight of the loop that owns {@code shard}, with the cost of leading. */

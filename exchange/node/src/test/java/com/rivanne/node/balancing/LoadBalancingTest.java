@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class LoadBalancingTest {
   private static final int SHARD_COUNT = 64;
   private static final int LOOP_COUNT = 5;
-  private static final List<LoopLoad> IDLE_LOOPS = Collections.nCopies(LOOP_COUNT, new LoopLoad(0, 0));
+  private static final List<LoopLoad> IDLE_LOOPS =
+      Collections.nCopies(LOOP_COUNT, new LoopLoad(0, 0));
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final LoadMeter meter = new LoadMeter(1000);
@@ -117,6 +118,53 @@ class LoadBalancingTest {
   }
 
   @Test
+  void shouldNotMistakeAReleasedQueueForNews() {
+    windowNs = 20_000_000;
+    runWindows(500);
+    int moveCount = 0;
+
+    for (int shard = 4; shard < 12; shard++) {
+      double usualRate = rates[shard];
+      rates[shard] = 0;
+      moveCount += runWindows(40);
+      rates[shard] = 11 * usualRate;
+      moveCount += runWindows(4);
+      rates[shard] = usualRate;
+    }
+
+    assertThat(moveCount).isLessThan(8);
+    assertThat(getMaxLoopShare()).isLessThan(0.24);
+  }
+
+  @Test
+  void shouldNotMistakeAStallOfOtherLoopsForNews() {
+    windowNs = 20_000_000;
+    runWindows(500);
+    double[] usualRates = rates.clone();
+
+    Arrays.setAll(rates, shard -> loopIndexes[shard] == loopIndexes[1] ? rates[shard] : 0);
+    int moveCount = runWindows(5);
+    Arrays.setAll(rates, shard -> usualRates[shard]);
+
+    assertThat(moveCount + runWindows(50)).isZero();
+  }
+
+  @Test
+  void shouldReturnTheLoopOfAShortSurgeWithinASecond() {
+    windowNs = 20_000_000;
+    runWindows(500);
+    double usualRate = rates[63];
+    rates[63] = Arrays.stream(rates).sum();
+    runWindows(4);
+    assertThat(loopIndexes).containsOnlyOnce(loopIndexes[63]);
+
+    rates[63] = usualRate;
+    runWindows(50);
+
+    assertThat(getMaxLoopShare()).isLessThan(0.24);
+  }
+
+  @Test
   void shouldSpreadLeadersWhateverScaleEachNodeMeasures() {
     runWindows(50);
     int[] leaderIds = new int[SHARD_COUNT];
@@ -140,8 +188,7 @@ class LoadBalancingTest {
               NodeLoad node = createNodeLoad(nodeId, leaderIds);
               double totalRate = (nodeId + 1) * Arrays.stream(rates).sum();
               assertThat(node.shards())
-                  .allMatch(
-                      load -> node.sumShardWeights(load.loopIndex()) < 0.36 * totalRate);
+                  .allMatch(load -> node.sumShardWeights(load.loopIndex()) < 0.36 * totalRate);
             });
   }
 
@@ -192,7 +239,8 @@ class LoadBalancingTest {
       nowNs += windowNs;
       meter.addSample(samples, nowNs);
       for (ShardLoad load :
-          LoopPlanner.assignLoops(new NodeLoad(IDLE_LOOPS, meter.getLoads(samples)), List.of())) {
+          LoopPlanner.assignLoops(new NodeLoad(IDLE_LOOPS, meter.getLoads(samples)), List.of())
+              .shards()) {
         moveCount += loopIndexes[load.shard()] == load.loopIndex() ? 0 : 1;
         loopIndexes[load.shard()] = load.loopIndex();
       }

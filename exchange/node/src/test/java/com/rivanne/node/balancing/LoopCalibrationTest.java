@@ -63,13 +63,13 @@ class LoopCalibrationTest {
   }
 
   @Test
-  void shouldStopMovingDespiteNoise() {
+  void shouldMoveLessThanEveryFiveSecondsDespiteNoise() {
     shardCostFactors[0] = 0.3;
     loopCostFactors[1][3] = 1.3;
     nominalBusyShare = 0.85;
     runRounds(200);
 
-    assertThat(runRounds(500)).isLessThan(5);
+    assertThat(runRounds(500)).isLessThan(20);
   }
 
   @Test
@@ -101,7 +101,8 @@ class LoopCalibrationTest {
     int changeCount = 0;
     for (int round = 0; round < roundCount; round++) {
       IntStream.range(0, NODE_COUNT).forEach(this::measureNode);
-      for (ShardLoad shard : LoopPlanner.assignLoops(getLoad(0), List.of(getLoad(1), getLoad(2)))) {
+      for (ShardLoad shard :
+          LoopPlanner.assignLoops(getLoad(0), List.of(getLoad(1), getLoad(2))).shards()) {
         changeCount += loopIndexes[shard.shard()] == shard.loopIndex() ? 0 : 1;
         loopIndexes[shard.shard()] = shard.loopIndex();
       }
