@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import static com.rivanne.history.InFlightKeys.NO_REQUEST;
 
+import com.rivanne.history.ScreenedRequests.KeyUses;
 import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
@@ -21,11 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class KeyScreener {
   private final InFlightKeys inFlightKeys;
   private final LatestRequests latestRequests;
-  private final ScreenedRequests screened;
   private final int maxDistance;
+  private final KeyUses uses = new KeyUses();
   private final IdBounds bounds = new IdBounds();
   // The applied state's highest IDs, until the bounds include them.
   private @Nullable Supplier<FirmIdTable> appliedIds;
+  private ScreenedRequests screened = new ScreenedRequests();
   private MemoryKeyHasher hasher;
   private DayEnds dayEnds = DayEnds.NONE;
   private long requestCount;
@@ -44,12 +46,10 @@ public final class KeyScreener {
   KeyScreener(
       InFlightKeys inFlightKeys,
       LatestRequests latestRequests,
-      ScreenedRequests screened,
       MemoryKeyHasher hasher,
       int maxDistance) {
     this.inFlightKeys = inFlightKeys;
     this.latestRequests = latestRequests;
-    this.screened = screened;
     this.hasher = hasher;
     this.maxDistance = maxDistance;
   }
@@ -64,12 +64,12 @@ public final class KeyScreener {
     appliedIds = highestIds;
   }
 
-  /** Makes the next request follow {@code addedCount} earlier ones. */
-  void startRequests(long addedCount, MemoryKeyHasher newHasher, DayEnds newDayEnds) {
-    requestCount = addedCount;
+  /** Lists the next requests in {@code target}, which is empty. */
+  void startRequests(ScreenedRequests target, MemoryKeyHasher newHasher, DayEnds newDayEnds) {
+    screened = target;
+    requestCount = target.getPrecedingCount();
     hasher = newHasher;
     dayEnds = newDayEnds;
-    screened.clear();
   }
 
   /** Returns the number of the last request that was screened. */
@@ -80,7 +80,7 @@ public final class KeyScreener {
   /**
    * Screens the next {@code count} requests of the log.
    *
-   * @param recordOffsets for each request, what {@link VerdictWriter#getLookupOffset} will return
+   * @param recordOffsets for each request, what {@link ScreenedRequests#getLookupOffset} returns
    */
   public void screenRequests(OrderRequest[] requests, int[] recordOffsets, int count) {
     if (appliedIds != null) {
@@ -134,13 +134,16 @@ public final class KeyScreener {
   private void screenOtherRequest(
       OrderRequest request, long ownHash, boolean rising, int recordOffset) {
     long number = requestCount + 1;
-    long ownUser = rising ? NO_REQUEST : inFlightKeys.getUser(ownHash);
-    long ownCarrier = ownUser == NO_REQUEST ? NO_REQUEST : inFlightKeys.getCarrier(ownHash);
+    uses.ownUser = rising ? NO_REQUEST : inFlightKeys.getUser(ownHash);
+    uses.ownCarrier = uses.ownUser == NO_REQUEST ? NO_REQUEST : inFlightKeys.getCarrier(ownHash);
     // A repeat has no result of its own to refer to.
-    boolean repeatsCarrier = isRetained(ownCarrier) && latestRequests.isEqual(ownCarrier, request);
+    long ownCarrier =
+        isRetained(uses.ownCarrier) && latestRequests.isEqual(uses.ownCarrier, request)
+            ? uses.ownCarrier
+            : number;
     if (!request.hasOriginalId()) {
-      screened.addLookup(number, recordOffset, ownUser, ownCarrier, NO_REQUEST, NO_REQUEST);
-      addRequest(request, ownHash, repeatsCarrier ? ownCarrier : number);
+      screened.addLookup(number, recordOffset, uses);
+      addRequest(request, ownHash, ownCarrier);
       return;
     }
     ClientOrderId originalId = request.getOriginalClientOrderId();
@@ -152,12 +155,13 @@ public final class KeyScreener {
         && number - carrier <= maxDistance
         && dayEnds.isOfOpenDay(request)
         && latestRequests.hasOwnKey(carrier, request, originalId)) {
-      screened.addReference(number, number - carrier);
+      screened.addReference(number, carrier);
     } else {
-      long user = inFlightKeys.getUser(originalHash);
-      screened.addLookup(number, recordOffset, ownUser, ownCarrier, user, carrier);
+      uses.originalUser = inFlightKeys.getUser(originalHash);
+      uses.originalCarrier = carrier;
+      screened.addLookup(number, recordOffset, uses);
     }
-    addRequest(request, ownHash, repeatsCarrier ? ownCarrier : number);
+    addRequest(request, ownHash, ownCarrier);
     if (request.getAction() == Action.CANCEL) {
       inFlightKeys.addKey(originalHash, number, carrier);
     }

@@ -4,7 +4,6 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderRequest;
-import java.util.Arrays;
 
 /**
  * A ring buffer of a leader's latest requests, for exact comparisons. They are numbered from 1, and
@@ -27,7 +26,6 @@ final class LatestRequests {
   // A buffer that shrinks keeps its arrays for the next backlog, unless those are so much larger.
   private static final int MAX_ARRAY_FACTOR = 32;
 
-  private final long[] scratchText = new long[TEXT_WORDS];
   private final PeakCount peakCount = new PeakCount();
   private int capacity = MIN_CAPACITY;
   // The number of requests for which the arrays have space.
@@ -70,8 +68,8 @@ final class LatestRequests {
   }
 
   /**
-   * Makes room for {@code requestCount} more. While one thread adds those, another may then call
-   * {@link #setResult} for earlier ones.
+   * Makes room for {@code requestCount} more. While one thread adds those, another may then read
+   * earlier ones and set their results.
    */
   void reserveRequests(int requestCount) {
     while (addedCount - releasedCount + requestCount > capacity) {
@@ -148,8 +146,11 @@ final class LatestRequests {
       return hasSameWord;
     }
     int offset = (2 * index + idIndex) * TEXT_WORDS;
-    id.copyTextWords(scratchText, 0);
-    return Arrays.equals(texts, offset, offset + TEXT_WORDS, scratchText, 0, TEXT_WORDS);
+    long difference = 0;
+    for (int word = 0; word < TEXT_WORDS; word++) {
+      difference |= texts[offset + word] ^ id.getTextWord(word);
+    }
+    return difference == 0;
   }
 
   private int getIndex(long number) {

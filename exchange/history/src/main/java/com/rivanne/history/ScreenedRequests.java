@@ -1,89 +1,138 @@
 package com.rivanne.history;
 
+import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 
 /**
- * The requests for which a {@link KeyScreener} has not found the default verdict, in log order. A
- * <i>reference</i> has a new ID, and names that of a recent request. A <i>lookup</i> needs the
- * applied state. Both lists are read once. Not thread-safe.
+ * Consecutive requests that a {@link KeyScreener} has seen, on their way to the {@link
+ * VerdictWriter}. It lists those without the default verdict: a <i>reference</i> has a new ID, and
+ * names that of a recent request, and a <i>lookup</i> needs the applied state. Both lists are read
+ * once. Not thread-safe.
  */
-final class ScreenedRequests {
-  /** The request number at the end of a list. */
-  static final long NO_MORE = Long.MAX_VALUE;
+public final class ScreenedRequests {
+  /** See {@link #getLookupOffset}. */
+  public static final int NO_LOOKUP = -1;
 
-  // The fields of a lookup. Users and carriers are those of InFlightKeys just before the request.
-  static final int NUMBER = 0;
-  static final int RECORD_OFFSET = 1;
-  static final int OWN_USER = 2;
-  static final int OWN_CARRIER = 3;
-  static final int ORIGINAL_USER = 4;
-  static final int ORIGINAL_CARRIER = 5;
+  // The fields of a lookup. POSITION counts these requests from 0.
+  private static final int POSITION = 0;
+  private static final int RECORD_OFFSET = 1;
+  private static final int OWN_USER = 2;
+  private static final int OWN_CARRIER = 3;
+  private static final int ORIGINAL_USER = 4;
+  private static final int ORIGINAL_CARRIER = 5;
   private static final int LOOKUP_WORDS = 6;
+  // A reference is a position, and then the distance to the request that it names.
   private static final int REFERENCE_WORDS = 2;
 
+  private final KeyUses readUses = new KeyUses();
+  private long precedingCount;
   private long[] lookups = new long[16 * LOOKUP_WORDS];
   private int lookupEndOffset;
   private int lookupReadOffset;
-  // The request's number, and the distance to the one that it names.
-  private long[] references = new long[16 * REFERENCE_WORDS];
+  private int[] references = new int[16 * REFERENCE_WORDS];
   private int referenceEndOffset;
   private int referenceReadOffset;
 
-  void clear() {
+  /** What {@link InFlightKeys} had for the keys of a request just before that was added. */
+  static final class KeyUses {
+    long ownUser;
+    long ownCarrier;
+    long originalUser;
+    long originalCarrier;
+  }
+
+  /**
+   * Returns the record offset of a request that needs a lookup, or {@link #NO_LOOKUP} if fewer of
+   * the first {@code endPosition} requests need one.
+   *
+   * @param index counts the lookups that {@link #resolveLookups} has not finished
+   */
+  public int getLookupOffset(int index, int endPosition) {
+    int offset = lookupReadOffset + index * LOOKUP_WORDS;
+    return offset < lookupEndOffset && lookups[offset + POSITION] < endPosition
+        ? (int) lookups[offset + RECORD_OFFSET]
+        : NO_LOOKUP;
+  }
+
+  /**
+   * Adds the verdicts through those of the next lookups, whose requests are given. Returns false if
+   * one of them waits for a search.
+   */
+  public boolean resolveLookups(VerdictWriter verdicts, OrderRequest[] requests, int lookupCount) {
+    verdicts.startLookups(requests, lookupCount);
+    for (int index = 0; index < lookupCount; index++) {
+      addVerdicts(verdicts, (int) lookups[lookupReadOffset + POSITION]);
+      if (!verdicts.addLookup(index, requests[index], readUses(0))) {
+        return false;
+      }
+      lookupReadOffset += LOOKUP_WORDS;
+    }
+    return true;
+  }
+
+  /** Queues the searches that the lookups from {@code firstIndex} on will probably need. */
+  public void prefetchLookups(
+      VerdictWriter verdicts, OrderRequest[] requests, int firstIndex, int lookupCount) {
+    verdicts.startLookups(requests, lookupCount);
+    for (int index = 0; index < lookupCount; index++) {
+      verdicts.prefetchLookup(index, requests[index], readUses(firstIndex + index));
+    }
+  }
+
+  /** Adds the verdicts before {@code endPosition}, none of which may need a lookup. */
+  public void addVerdicts(VerdictWriter verdicts, int endPosition) {
+    while (referenceReadOffset < referenceEndOffset
+        && references[referenceReadOffset] < endPosition) {
+      verdicts.addDefaults(precedingCount + references[referenceReadOffset]);
+      verdicts.addReference(references[referenceReadOffset + 1]);
+      referenceReadOffset += REFERENCE_WORDS;
+    }
+    verdicts.addDefaults(precedingCount + endPosition);
+  }
+
+  /** Makes the first request follow {@code newPrecedingCount} others. */
+  void clear(long newPrecedingCount) {
+    precedingCount = newPrecedingCount;
     lookupEndOffset = 0;
     lookupReadOffset = 0;
     referenceEndOffset = 0;
     referenceReadOffset = 0;
   }
 
-  void addLookup(
-      long number,
-      int recordOffset,
-      long ownUser,
-      long ownCarrier,
-      long originalUser,
-      long originalCarrier) {
+  long getPrecedingCount() {
+    return precedingCount;
+  }
+
+  void addLookup(long number, int recordOffset, KeyUses uses) {
     int offset = lookupEndOffset;
     if (offset == lookups.length) {
       lookups = Arrays.copyOf(lookups, 2 * offset);
     }
-    lookups[offset + NUMBER] = number;
+    lookups[offset + POSITION] = number - 1 - precedingCount;
     lookups[offset + RECORD_OFFSET] = recordOffset;
-    lookups[offset + OWN_USER] = ownUser;
-    lookups[offset + OWN_CARRIER] = ownCarrier;
-    lookups[offset + ORIGINAL_USER] = originalUser;
-    lookups[offset + ORIGINAL_CARRIER] = originalCarrier;
+    lookups[offset + OWN_USER] = uses.ownUser;
+    lookups[offset + OWN_CARRIER] = uses.ownCarrier;
+    lookups[offset + ORIGINAL_USER] = uses.originalUser;
+    lookups[offset + ORIGINAL_CARRIER] = uses.originalCarrier;
     lookupEndOffset = offset + LOOKUP_WORDS;
   }
 
-  void addReference(long number, long distance) {
+  void addReference(long number, long carrier) {
     int offset = referenceEndOffset;
     if (offset == references.length) {
       references = Arrays.copyOf(references, 2 * offset);
     }
-    references[offset] = number;
-    references[offset + 1] = distance;
+    references[offset] = (int) (number - 1 - precedingCount);
+    references[offset + 1] = (int) (number - carrier);
     referenceEndOffset = offset + REFERENCE_WORDS;
   }
 
-  /** Returns a field of the unread lookup at {@code index}, or NO_MORE if there is none. */
-  long getLookupField(int index, int field) {
+  private KeyUses readUses(int index) {
     int offset = lookupReadOffset + index * LOOKUP_WORDS;
-    return offset < lookupEndOffset ? lookups[offset + field] : NO_MORE;
-  }
-
-  void removeLookup() {
-    lookupReadOffset += LOOKUP_WORDS;
-  }
-
-  /** Returns the request number of the first unread reference, or NO_MORE. */
-  long getReferenceNumber() {
-    return referenceReadOffset < referenceEndOffset ? references[referenceReadOffset] : NO_MORE;
-  }
-
-  /** Returns the distance of the removed reference. */
-  int removeReference() {
-    referenceReadOffset += REFERENCE_WORDS;
-    return (int) references[referenceReadOffset - 1];
+    readUses.ownUser = lookups[offset + OWN_USER];
+    readUses.ownCarrier = lookups[offset + OWN_CARRIER];
+    readUses.originalUser = lookups[offset + ORIGINAL_USER];
+    readUses.originalCarrier = lookups[offset + ORIGINAL_CARRIER];
+    return readUses;
   }
 }

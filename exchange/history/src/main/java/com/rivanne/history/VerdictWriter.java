@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.DuplicateDetector.Caller;
+import com.rivanne.history.ScreenedRequests.KeyUses;
 import com.rivanne.history.Verdict.OriginalUse;
 import com.rivanne.history.Verdict.OwnUse;
 import com.rivanne.history.index.MemoryKeyHasher;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class VerdictWriter {
-  /** See {@link #getLookupOffset}. */
-  public static final int NO_LOOKUP = -1;
-
   private final DuplicateDetector duplicates;
   private final LookupPreloader preloader;
   private final HistoryDays days;
@@ -63,13 +61,12 @@ public final class VerdictWriter {
   // For each request of the window, whether the applied state is known to lack its own key.
   private boolean[] unusedFlags = {};
 
-  private final ScreenedRequests screened = new ScreenedRequests();
   private @Nullable KeyScreener screener;
   // The requests that the screener's bounds lack, or -1 once it has the applied state's IDs.
   private long unboundedCount;
-  // Whether another thread owns the screener, inFlightKeys and latestRequests.
+  // Whether another thread owns the screener and inFlightKeys, and appends to latestRequests.
   private boolean screening;
-  // The number of the last request that was screened. Those after addedCount have no verdict yet.
+  // The number of the last request that the screener got. Those after addedCount have no verdict.
   private long screenedCount;
 
   // Of the open entry.
@@ -220,7 +217,7 @@ public final class VerdictWriter {
    */
   public boolean enableScreening() {
     if (screener == null && referencesEnabled) {
-      screener = new KeyScreener(inFlightKeys, latestRequests, screened, hasher, maxDistance);
+      screener = new KeyScreener(inFlightKeys, latestRequests, hasher, maxDistance);
       unboundedCount = addedCount;
     }
     if (screener != null && unboundedCount >= 0 && appliedCount >= unboundedCount) {
@@ -238,15 +235,17 @@ public final class VerdictWriter {
   }
 
   /**
-   * Returns the screener for the next requests, at most {@code requestCount}. {@link
-   * #enableScreening} must just have returned true. Until {@link #finishScreening}, only {@link
-   * #onEntryApplied} and {@link #discardPrefetches} may be called.
+   * Returns the screener for the next requests, at most {@code requestCount}, which it lists in
+   * {@code screened}. {@link #enableScreening} must just have returned true. Until {@link
+   * #finishScreening}, only earlier screened requests may get verdicts.
    */
-  public KeyScreener startScreening(int requestCount) {
+  public KeyScreener startScreening(int requestCount, ScreenedRequests screened) {
     KeyScreener started = Objects.requireNonNull(screener);
     releaseRequests();
     latestRequests.reserveRequests(requestCount);
-    started.startRequests(addedCount, hasher, dayEnds);
+    screened.clear(getKeyedCount());
+    started.startRequests(screened, hasher, dayEnds);
+    screenedCount = getKeyedCount() + requestCount;
     screening = true;
     return started;
   }
@@ -254,73 +253,55 @@ public final class VerdictWriter {
   /** The screened requests must get their verdicts before any other is added. */
   public void finishScreening() {
     screening = false;
+    // Malformed records are missing.
     screenedCount = Objects.requireNonNull(screener).getRequestCount();
+    outdatedCount = Math.min(outdatedCount, screenedCount);
     duplicates.onAdmission();
   }
 
-  /** Returns the number of requests that have a verdict. */
-  public long getAddedCount() {
-    return addedCount;
+  /** As {@link #startWindow}, for screened requests that need a lookup. */
+  void startLookups(OrderRequest[] requests, int lookupCount) {
+    prepareWindow(requests);
+    preloader.listCounters(requests, lookupCount);
+    preloader.findUnusedIds(requests, lookupCount, unusedFlags);
   }
 
-  /**
-   * Returns the record offset of a screened request that needs a lookup, or {@link #NO_LOOKUP} if
-   * fewer of the first {@code endCount} requests need one.
-   *
-   * @param index counts the lookups that {@link #addLookups} has not finished
-   */
-  public int getLookupOffset(int index, long endCount) {
-    long number = screened.getLookupField(index, ScreenedRequests.NUMBER);
-    return number <= Math.min(endCount, screenedCount)
-        ? (int) screened.getLookupField(index, ScreenedRequests.RECORD_OFFSET)
-        : NO_LOOKUP;
-  }
-
-  /**
-   * Adds the verdicts through those of the next lookups, whose requests are given. Returns false if
-   * one of them waits for a search.
-   */
-  public boolean addLookups(OrderRequest[] requests, int lookupCount) {
-    startLookups(requests, lookupCount);
-    for (int index = 0; index < lookupCount; index++) {
-      addScreenedRequests(screened.getLookupField(0, ScreenedRequests.NUMBER) - 1);
-      if (!resolveLookup(requests[index], unusedFlags[index])) {
-        return false;
-      }
-      screened.removeLookup();
-      duplicates.releaseSearches(requests[index]);
-      addedCount++;
-      if (verdict.hasOwnUse(OwnUse.REPEAT)) {
-        retention.onRetry();
-      }
-      writeVerdict();
+  /** As {@link #addRequest}, for a screened request. It only ever waits for a search. */
+  boolean addLookup(int index, OrderRequest request, KeyUses uses) {
+    verdict.setDefault();
+    if (appliedCount < outdatedCount) {
+      verdict.setUnresolved();
+    } else if (!resolveOwnId(request, uses.ownUser, uses.ownCarrier, unusedFlags[index])
+        || (needsOriginalLookup(request)
+            && !resolveOriginalId(request, uses.originalUser, uses.originalCarrier))) {
+      return false;
     }
+    duplicates.releaseSearches(request);
+    addedCount++;
+    if (verdict.hasOwnUse(OwnUse.REPEAT)) {
+      retention.onRetry();
+    }
+    writeVerdict();
     return true;
   }
 
-  /** Queues the searches that the lookups from {@code firstIndex} on will probably need. */
-  public void prefetchLookups(OrderRequest[] requests, int firstIndex, int lookupCount) {
-    startLookups(requests, lookupCount);
-    for (int index = 0; index < lookupCount; index++) {
-      prefetchIds(
-          requests[index],
-          unusedFlags[index],
-          screened.getLookupField(firstIndex + index, ScreenedRequests.OWN_CARRIER),
-          screened.getLookupField(firstIndex + index, ScreenedRequests.ORIGINAL_CARRIER));
-    }
+  /** As {@link #prefetchRequest}, for a screened request. */
+  void prefetchLookup(int index, OrderRequest request, KeyUses uses) {
+    prefetchIds(request, unusedFlags[index], uses.ownCarrier, uses.originalCarrier);
   }
 
-  /** Adds the verdicts of the first {@code endCount} requests, none of which needs a lookup. */
-  public void addScreenedRequests(long endCount) {
+  /** Adds a screened request with a new ID, which names that of an earlier request. */
+  void addReference(int distance) {
+    addedCount++;
+    verdict.setOwnUse(OwnUse.NEW);
+    verdict.setOriginalUse(OriginalUse.REFERENCE);
+    verdict.distance = distance;
+    writeVerdict();
+  }
+
+  /** Gives the default verdict to those of the first {@code endCount} requests that have none. */
+  void addDefaults(long endCount) {
     duplicates.addSearchCredit((int) (endCount - addedCount));
-    while (screened.getReferenceNumber() <= endCount) {
-      defaultCount += (int) (screened.getReferenceNumber() - 1 - addedCount);
-      addedCount = screened.getReferenceNumber();
-      verdict.setOwnUse(OwnUse.NEW);
-      verdict.setOriginalUse(OriginalUse.REFERENCE);
-      verdict.distance = screened.removeReference();
-      writeVerdict();
-    }
     defaultCount += (int) (endCount - addedCount);
     addedCount = endCount;
   }
@@ -395,31 +376,6 @@ public final class VerdictWriter {
       unusedFlags = new boolean[requests.length];
     }
     duplicates.onAdmission();
-  }
-
-  private void startLookups(OrderRequest[] requests, int lookupCount) {
-    prepareWindow(requests);
-    preloader.listCounters(requests, lookupCount);
-    preloader.findUnusedIds(requests, lookupCount, unusedFlags);
-  }
-
-  /** Sets {@link #verdict} for the first lookup, or returns false if that waits for a search. */
-  private boolean resolveLookup(OrderRequest request, boolean isUnused) {
-    if (appliedCount < outdatedCount) {
-      verdict.setUnresolved();
-      return true;
-    }
-    verdict.setDefault();
-    return resolveOwnId(
-            request,
-            screened.getLookupField(0, ScreenedRequests.OWN_USER),
-            screened.getLookupField(0, ScreenedRequests.OWN_CARRIER),
-            isUnused)
-        && (!needsOriginalLookup(request)
-            || resolveOriginalId(
-                request,
-                screened.getLookupField(0, ScreenedRequests.ORIGINAL_USER),
-                screened.getLookupField(0, ScreenedRequests.ORIGINAL_CARRIER)));
   }
 
   /** Queues the searches for the request's IDs, and returns whether it has the default verdict. */

@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.PrefetchedRequests;
+import com.rivanne.history.ScreenedRequests;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.VerdictWriter;
 import com.rivanne.matching.RequestFilter.Decision;
@@ -12,7 +13,6 @@ import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.matching.entry.RequestRowWriter;
 import com.rivanne.protocol.OrderRequest;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * #addWindowRecords} for each batch. No shard of the loop may apply an entry in between.
  *
  * <p>Alternatively, another thread prepares several entries: call {@link #enableDrafts}, {@link
- * #startDraft}, {@link #releaseDraft} and {@link #acquireDraft}, and then {@link #openDraftEntry}
- * and {@link #takeEntry} for each. No records may be added or prefetched in between.
+ * #releaseDraft} and {@link #acquireDraft}, and then {@link #openDraftEntry} and {@link #takeEntry}
+ * for each. No records may be added or prefetched in between.
  */
 public final class EntryBuilder {
   public static final int NO_DRAFT_ENTRY = -1;
@@ -42,15 +42,8 @@ public final class EntryBuilder {
   private final PrefetchedRequests nonePrefetched = new PrefetchedRequests();
   private final ByteReader lookupReader = new ByteReader();
   private int recordByteCount;
-
-  // Null while drafts are disabled.
-  private @Nullable EntryDraft draft;
-  private int nextDraftEntry;
-  // The verdicts' count at the end of the last draft entry that was opened.
-  private long draftedCount;
-  // Null unless the open entry is one of the draft's.
-  private EntryDraft.@Nullable Entry openDraftEntry;
-  private boolean draftPrefetched;
+  // Null unless the open entry is one of a draft.
+  private @Nullable EntryDraft openDraft;
 
   EntryBuilder(
       ShardComponents shard,
@@ -191,59 +184,45 @@ public final class EntryBuilder {
     return verdicts.enableScreening();
   }
 
-  /** Frees the memory of drafts, none of which may have an entry left. */
+  /** Frees the tables of drafts, none of which may have an entry left. */
   public void disableDrafts() {
     verdicts.disableScreening();
-    draft = null;
+  }
+
+  public EntryDraft createDraft() {
+    return new EntryDraft(rows);
   }
 
   /**
-   * Returns an empty draft. {@link #enableDrafts} must just have returned true, and the open entry
-   * must be empty.
+   * Gives a filled draft to the thread that will call {@link EntryDraft#prepareEntries}. {@link
+   * #enableDrafts} must just have returned true, and the open entry must be empty.
    */
-  public EntryDraft startDraft(int targetEntryBytes) {
-    if (draft == null) {
-      draft = new EntryDraft(rows);
-    }
-    draft.clear(targetEntryBytes);
-    return draft;
+  public void releaseDraft(EntryDraft draft) {
+    draft.setScreener(verdicts.startScreening(draft.getRecordCount(), draft.getScreened()));
   }
 
-  /** Gives the filled draft to the thread that will call {@link EntryDraft#prepareEntries}. */
-  public void releaseDraft() {
-    getDraft().setScreener(verdicts.startScreening(getDraft().getRecordCount()));
-  }
-
-  /** Takes the prepared draft back. */
+  /** Takes the released draft back. The next may be released before its entries are opened. */
   public void acquireDraft() {
     verdicts.finishScreening();
-    nextDraftEntry = 0;
-    draftedCount = verdicts.getAddedCount();
-    draftPrefetched = false;
-  }
-
-  /** Returns whether the acquired draft has an entry that was not opened. */
-  public boolean hasDraftEntries() {
-    return nextDraftEntry < getDraft().getEntries().size();
   }
 
   /**
-   * Makes the draft's next entry the open one, and returns the index after that of its last batch.
-   * Returns {@link #NO_DRAFT_ENTRY} if the call must be repeated after a search has finished.
+   * Makes the next entry of the oldest draft the open one, and returns the index after that of its
+   * last batch. Returns {@link #NO_DRAFT_ENTRY} if the call must be repeated after a search has
+   * finished.
    */
-  public int openDraftEntry() {
-    EntryDraft.Entry entry = getDraft().getEntries().get(nextDraftEntry);
-    long endCount = draftedCount + entry.recordCount();
-    while (readLookups(0, endCount)) {
-      if (!verdicts.addLookups(window.getRequests(), window.getCount())) {
-        prefetchLookups();
+  public int openDraftEntry(EntryDraft draft) {
+    EntryDraft.Entry entry = draft.getNextEntry();
+    ScreenedRequests screened = draft.getScreened();
+    while (readLookups(draft, 0, entry.endPosition())) {
+      if (!screened.resolveLookups(verdicts, window.getRequests(), window.getCount())) {
+        prefetchLookups(draft);
         return NO_DRAFT_ENTRY;
       }
     }
-    verdicts.addScreenedRequests(endCount);
-    draftedCount = endCount;
-    nextDraftEntry++;
-    openDraftEntry = entry;
+    screened.addVerdicts(verdicts, entry.endPosition());
+    draft.removeNextEntry();
+    openDraft = draft;
     recordByteCount = entry.recordBytes();
     return entry.endBatch();
   }
@@ -265,11 +244,11 @@ public final class EntryBuilder {
   public ByteWriter takeEntry(long fillEpoch, boolean diskFull, long timeUs) {
     takenEntry.clear();
     ShardEntries.beginResolvedRequests(takenEntry, verdicts, fillEpoch, diskFull, timeUs);
-    if (openDraftEntry == null) {
+    if (openDraft == null) {
       rows.finishRows(takenEntry);
     } else {
-      getDraft().writeRows(openDraftEntry, takenEntry);
-      openDraftEntry = null;
+      openDraft.writeRows(takenEntry);
+      openDraft = null;
     }
     recordByteCount = 0;
     return takenEntry;
@@ -286,18 +265,14 @@ public final class EntryBuilder {
     }
   }
 
-  private EntryDraft getDraft() {
-    return Objects.requireNonNull(draft);
-  }
-
   /** Fills the window with the draft's lookups from {@code firstIndex} on, if there are any. */
-  private boolean readLookups(int firstIndex, long endCount) {
-    ByteWriter records = getDraft().getRecords();
+  private boolean readLookups(EntryDraft draft, int firstIndex, int endPosition) {
+    ByteWriter records = draft.getRecords();
     lookupReader.wrap(records.getArray(), 0, records.getLength());
     clearWindow();
     while (window.getCount() < RecordWindow.CAPACITY) {
-      int offset = verdicts.getLookupOffset(firstIndex + window.getCount(), endCount);
-      if (offset == VerdictWriter.NO_LOOKUP) {
+      int offset = draft.getScreened().getLookupOffset(firstIndex + window.getCount(), endPosition);
+      if (offset == ScreenedRequests.NO_LOOKUP) {
         break;
       }
       lookupReader.setPosition(offset);
@@ -308,15 +283,14 @@ public final class EntryBuilder {
   }
 
   /** Starts the draft's later searches together, or each would delay it in turn. */
-  private void prefetchLookups() {
-    if (draftPrefetched) {
+  private void prefetchLookups(EntryDraft draft) {
+    if (!draft.tryStartPrefetch()) {
       return;
     }
-    draftPrefetched = true;
     for (int index = 1;
-        verdicts.canPrefetch() && readLookups(index, Long.MAX_VALUE);
+        verdicts.canPrefetch() && readLookups(draft, index, draft.getRecordCount());
         index += window.getCount()) {
-      verdicts.prefetchLookups(window.getRequests(), index, window.getCount());
+      draft.getScreened().prefetchLookups(verdicts, window.getRequests(), index, window.getCount());
     }
     verdicts.startPrefetches();
   }

@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.KeyScreener;
+import com.rivanne.history.ScreenedRequests;
 import com.rivanne.matching.entry.RequestRowWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,17 +34,21 @@ public final class EntryDraft {
   private final Map<Integer, MalformedDataException> errorsBySource = new HashMap<>();
   private final ByteWriter packedRows = new ByteWriter();
   private final List<Entry> entries = new ArrayList<>();
+  private final ScreenedRequests screened = new ScreenedRequests();
   private @Nullable KeyScreener screener;
   private int targetEntryBytes;
   private int recordCount;
+  private int openedEntryCount;
+  private boolean prefetched;
 
   /**
    * A prepared entry.
    *
    * @param endBatch the index after that of its last batch
+   * @param endPosition the number of records in this and the draft's earlier entries
    * @param recordBytes the size of its records as they were offered
    */
-  record Entry(int endBatch, int recordCount, int recordBytes, int rowsOffset, int rowsLength) {}
+  record Entry(int endBatch, int endPosition, int recordBytes, int rowsOffset, int rowsLength) {}
 
   EntryDraft(RequestRowWriter rows) {
     this.rows = rows;
@@ -84,28 +89,29 @@ public final class EntryDraft {
   /** Prepares entries of whole batches. */
   public void prepareEntries() {
     int entryOffset = 0;
-    int entryRecordCount = 0;
+    int entryPosition = 0;
+    int position = 0;
     for (int index = 0, offset = 0; index < sources.size(); index++) {
       int endOffset = endOffsets.getInt(index);
       reader.wrap(records.getArray(), offset, endOffset - offset);
       int loggedCount = prepareBatch(sources.getInt(index), recordCounts.getInt(index));
       recordCounts.setInt(index, loggedCount);
-      entryRecordCount += loggedCount;
+      position += loggedCount;
       offset = endOffset;
-      if (entryRecordCount > 0
+      if (position > entryPosition
           && (offset - entryOffset >= targetEntryBytes || index + 1 == sources.size())) {
         int rowsOffset = packedRows.getLength();
         rows.finishRows(packedRows);
         int rowsLength = packedRows.getLength() - rowsOffset;
-        entries.add(
-            new Entry(index + 1, entryRecordCount, offset - entryOffset, rowsOffset, rowsLength));
+        entries.add(new Entry(index + 1, position, offset - entryOffset, rowsOffset, rowsLength));
         entryOffset = offset;
-        entryRecordCount = 0;
+        entryPosition = position;
       }
     }
   }
 
-  void clear(int newTargetEntryBytes) {
+  /** Empties the draft, which must have no entry left. */
+  public void clear(int newTargetEntryBytes) {
     targetEntryBytes = newTargetEntryBytes;
     records.clear();
     sources.clear();
@@ -115,21 +121,45 @@ public final class EntryDraft {
     packedRows.clear();
     entries.clear();
     recordCount = 0;
+    openedEntryCount = 0;
+    prefetched = false;
+  }
+
+  /** Returns whether the prepared draft has an entry that was not opened. */
+  public boolean hasEntries() {
+    return openedEntryCount < entries.size();
   }
 
   void setScreener(@Nullable KeyScreener value) {
     screener = value;
   }
 
-  List<Entry> getEntries() {
-    return entries;
+  ScreenedRequests getScreened() {
+    return screened;
+  }
+
+  Entry getNextEntry() {
+    return entries.get(openedEntryCount);
+  }
+
+  void removeNextEntry() {
+    openedEntryCount++;
+  }
+
+  /** Returns true only at the first call after {@link #clear}. */
+  boolean tryStartPrefetch() {
+    boolean first = !prefetched;
+    prefetched = true;
+    return first;
   }
 
   ByteWriter getRecords() {
     return records;
   }
 
-  void writeRows(Entry entry, ByteWriter target) {
+  /** Appends the rows of the entry that was last removed. */
+  void writeRows(ByteWriter target) {
+    Entry entry = entries.get(openedEntryCount - 1);
     target.writeBytes(packedRows.getArray(), entry.rowsOffset(), entry.rowsLength());
   }
 

@@ -43,11 +43,8 @@ class VerdictEquivalenceTest {
   private boolean drawsExtensions;
   private final List<Long> resultValues = new ArrayList<>(List.of(1L));
   private boolean usesDrafts;
-  // Null unless a draft has entries that were not proposed.
-  private @Nullable EntryDraft draft;
-  private DraftStage draftStage = DraftStage.RELEASED;
-  private final List<byte[]> draftedBatches = new ArrayList<>();
-  private int proposedBatchCount;
+  // Those with entries that were not proposed, in log order.
+  private final ArrayDeque<Draft> drafts = new ArrayDeque<>();
   private int draftEntryCount;
   private int closedDay;
   private int archivedDay;
@@ -60,6 +57,13 @@ class VerdictEquivalenceTest {
     RELEASED,
     PREPARED,
     ACQUIRED
+  }
+
+  private static final class Draft {
+    final List<byte[]> batches = new ArrayList<>();
+    EntryDraft entries;
+    DraftStage stage = DraftStage.RELEASED;
+    int proposedBatchCount;
   }
 
   private static final class Channel {
@@ -103,7 +107,7 @@ class VerdictEquivalenceTest {
       Channel channel = channels.get(random.nextInt(channels.size()));
       int action = random.nextInt(16);
       boolean needsBuilder = (action >= 6 && action <= 10) || action == 13;
-      if (usesDrafts && needsBuilder && (draft != null || tryStartDraft(channel))) {
+      if (usesDrafts && needsBuilder && (tryStartDraft(channel) || !drafts.isEmpty())) {
         advanceDraft();
         continue;
       }
@@ -117,7 +121,7 @@ class VerdictEquivalenceTest {
         default -> runRareStep();
       }
     }
-    while (draft != null) {
+    while (!drafts.isEmpty()) {
       leader.runSearches();
       advanceDraft();
     }
@@ -198,58 +202,62 @@ class VerdictEquivalenceTest {
 
   private boolean tryStartDraft(Channel channel) {
     EntryBuilder builder = leader.getBuilder();
-    if (random.nextInt(200) == 0) {
+    if (drafts.isEmpty() && random.nextInt(200) == 0) {
       builder.disableDrafts();
     }
-    if (!builder.enableDrafts()
+    boolean hasRoom =
+        drafts.isEmpty() || (drafts.size() == 1 && drafts.getFirst().stage == DraftStage.ACQUIRED);
+    if (!hasRoom
+        || !builder.enableDrafts()
         || !builder.isEmpty()
         || channel.records.isEmpty()
-        || random.nextInt(8) == 0) {
+        || random.nextInt(drafts.isEmpty() ? 8 : 3) == 0) {
       return false;
     }
     // Only the records of a held stream are prefetched, and those are never drafted.
     channel.prefetched.clear();
-    draft = builder.startDraft(random.nextInt(1, 200));
-    draftedBatches.clear();
+    Draft draft = new Draft();
+    draft.entries = builder.createDraft();
+    draft.entries.clear(random.nextInt(1, 200));
     while (!channel.records.isEmpty()) {
       List<byte[]> records = channel.records.subList(0, random.nextInt(channel.records.size()) + 1);
       ByteWriter batch = new ByteWriter();
       records.forEach(batch::writeBytes);
-      draftedBatches.add(batch.toByteArray());
-      draft.addBatch(0, new ByteReader(draftedBatches.getLast()), records.size());
+      draft.batches.add(batch.toByteArray());
+      draft.entries.addBatch(0, new ByteReader(draft.batches.getLast()), records.size());
       records.clear();
     }
-    builder.releaseDraft();
-    draftStage = DraftStage.RELEASED;
-    proposedBatchCount = 0;
+    builder.releaseDraft(draft.entries);
+    drafts.add(draft);
     return true;
   }
 
   private void advanceDraft() {
-    switch (draftStage) {
+    Draft draft = random.nextInt(3) == 0 ? drafts.getLast() : drafts.getFirst();
+    switch (draft.stage) {
       case RELEASED -> {
-        draft.prepareEntries();
-        draftStage = DraftStage.PREPARED;
+        draft.entries.prepareEntries();
+        draft.stage = DraftStage.PREPARED;
       }
       case PREPARED -> {
         leader.getBuilder().acquireDraft();
-        draftStage = DraftStage.ACQUIRED;
+        draft.stage = DraftStage.ACQUIRED;
       }
-      case ACQUIRED -> proposeDraftEntry();
+      case ACQUIRED -> proposeDraftEntry(drafts.getFirst());
     }
   }
 
-  private void proposeDraftEntry() {
-    int endBatch = leader.getBuilder().openDraftEntry();
+  private void proposeDraftEntry(Draft draft) {
+    int endBatch = leader.getBuilder().openDraftEntry(draft.entries);
     if (endBatch == EntryBuilder.NO_DRAFT_ENTRY) {
       return;
     }
-    draftedBatches.subList(proposedBatchCount, endBatch).forEach(openRecords::writeBytes);
-    proposedBatchCount = endBatch;
+    draft.batches.subList(draft.proposedBatchCount, endBatch).forEach(openRecords::writeBytes);
+    draft.proposedBatchCount = endBatch;
     draftEntryCount++;
     proposeRequests();
-    if (!leader.getBuilder().hasDraftEntries()) {
-      draft = null;
+    if (!draft.entries.hasEntries()) {
+      drafts.removeFirst();
     }
   }
 

@@ -4,12 +4,11 @@ import com.rivanne.codec.MalformedDataException;
 import com.rivanne.matching.EntryBuilder;
 import com.rivanne.matching.EntryDraft;
 import com.rivanne.transport.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the node's other event loops prepare a hot leader's entries, one {@link EntryDraft} at a
@@ -40,23 +39,32 @@ final class DraftOffloader {
   private final EntryBuilder builder;
   private final BatchAdmission.Listener listener;
   private final Runnable preparedListener;
-  // The sources of the draft's batches.
-  private final List<GatewayChannel> channels = new ArrayList<>();
+  // In log order. All but the last are prepared.
+  private final ArrayDeque<Draft> drafts = new ArrayDeque<>();
+  private final ArrayDeque<Draft> spareDrafts = new ArrayDeque<>();
 
   private long sampleStartNs;
   private long sampleRequestCount;
   private long hotEndNs;
   private long pauseEndNs;
-
-  // Null unless a draft has entries that were not taken.
-  private @Nullable EntryDraft draft;
-  private boolean prepared;
-  // Since when the draft, or the draining of held streams, has waited.
+  // Since when the first draft, or the draining of held streams, has waited.
   private long progressTimeNs;
-  private int takenBatchCount;
-  private int untakenRequestCount;
   private boolean draining;
   private boolean stopped;
+
+  /** A draft with entries that were not opened. */
+  private static final class Draft {
+    final EntryDraft entries;
+    // The sources of its batches.
+    final List<GatewayChannel> channels = new ArrayList<>();
+    boolean prepared;
+    int openedBatchCount;
+    int unopenedRequestCount;
+
+    Draft(EntryDraft entries) {
+      this.entries = entries;
+    }
+  }
 
   /** How the next queued requests enter the log. */
   enum Step {
@@ -89,17 +97,21 @@ final class DraftOffloader {
 
   /** Returns whether a draft has requests, which must enter the log before any other. */
   boolean hasDraft() {
-    return draft != null;
+    return !drafts.isEmpty();
   }
 
-  /** Returns whether the draft is back from the other loop. */
+  /** Returns whether a draft is back from the other loop. */
   boolean hasPreparedDraft() {
-    return draft != null && prepared;
+    return !drafts.isEmpty() && drafts.getFirst().prepared;
   }
 
   /** Returns the number of requests that have left their queues, but are in no entry yet. */
   int getDraftedRequestCount() {
-    return untakenRequestCount;
+    int requestCount = 0;
+    for (Draft draft : drafts) {
+      requestCount += draft.unopenedRequestCount;
+    }
+    return requestCount;
   }
 
   void onRequestsReceived(int requestCount) {
@@ -126,13 +138,10 @@ final class DraftOffloader {
     draining = false;
     if (nowNs - hotEndNs >= 0) {
       builder.disableDrafts();
+      spareDrafts.clear();
       return Step.ADMIT;
     }
-    // While admission is paused, the log may have requests that the builder has not seen.
-    if (admission.isPaused()
-        || !builder.enableDrafts()
-        || nowNs - pauseEndNs < 0
-        || admission.getQueuedByteCount() < config.targetEntryBytes()) {
+    if (!isDraftDue(nowNs)) {
       return Step.ADMIT;
     }
     if (!admission.hasWaitingRequests()) {
@@ -143,43 +152,52 @@ final class DraftOffloader {
     return draining ? Step.DRAIN : Step.ADMIT;
   }
 
-  /** Needs {@link Step#DRAFT}, and an empty open entry. */
+  /** Returns whether a second draft should be prepared while the first one gets its verdicts. */
+  boolean isSecondDraftDue() {
+    long nowNs = loop.getStepTimeNs();
+    return drafts.size() == 1 && hasPreparedDraft() && nowNs - hotEndNs < 0 && isDraftDue(nowNs);
+  }
+
+  /** Needs {@link Step#DRAFT} or {@link #isSecondDraftDue}, and an empty open entry. */
   void startDraft() {
-    EntryDraft started = builder.startDraft(config.targetEntryBytes());
-    channels.clear();
-    admission.fillDraft(started, MAX_DRAFT_ENTRY_COUNT * config.targetEntryBytes(), channels);
-    draft = started;
-    prepared = false;
-    takenBatchCount = 0;
-    untakenRequestCount = started.getRecordCount();
-    builder.releaseDraft();
-    offerDraft(started);
+    Draft draft = spareDrafts.isEmpty() ? new Draft(builder.createDraft()) : spareDrafts.pop();
+    draft.entries.clear(config.targetEntryBytes());
+    draft.channels.clear();
+    admission.fillDraft(
+        draft.entries, MAX_DRAFT_ENTRY_COUNT * config.targetEntryBytes(), draft.channels);
+    draft.prepared = false;
+    draft.openedBatchCount = 0;
+    draft.unopenedRequestCount = draft.entries.getRecordCount();
+    drafts.add(draft);
+    builder.releaseDraft(draft.entries);
+    offerDraft(draft);
   }
 
   /**
-   * Makes the prepared draft's next entry the builder's open one. Returns false if there is none,
-   * or if it waits for a search.
+   * Makes the next prepared entry the builder's open one. Returns false if there is none, or if it
+   * waits for a search.
    */
   boolean tryOpenEntry() {
-    EntryDraft current = draft;
-    if (current == null || !prepared) {
+    if (!hasPreparedDraft()) {
       return false;
     }
-    int endBatch = builder.openDraftEntry();
+    Draft draft = drafts.getFirst();
+    int endBatch = builder.openDraftEntry(draft.entries);
     if (endBatch == EntryBuilder.NO_DRAFT_ENTRY) {
       return false;
     }
     long nowNs = loop.getStepTimeNs();
     pauseIfWaitIsLong(nowNs);
     progressTimeNs = nowNs;
-    for (; takenBatchCount < endBatch; takenBatchCount++) {
-      int requestCount = current.getLoggedCount(takenBatchCount);
+    for (int batch = draft.openedBatchCount; batch < endBatch; batch++) {
+      int requestCount = draft.entries.getLoggedCount(batch);
       if (requestCount > 0) {
-        listener.onRequestsAdded(channels.get(current.getSource(takenBatchCount)), requestCount);
-        untakenRequestCount -= requestCount;
+        listener.onRequestsAdded(draft.channels.get(draft.entries.getSource(batch)), requestCount);
+        draft.unopenedRequestCount -= requestCount;
       }
     }
-    finishIfEmpty();
+    draft.openedBatchCount = endBatch;
+    removeIfEmpty(draft);
     return true;
   }
 
@@ -196,43 +214,52 @@ final class DraftOffloader {
     return true;
   }
 
-  private void offerDraft(EntryDraft offered) {
+  private boolean isDraftDue(long nowNs) {
+    // While admission is paused, the log may have requests that the builder has not seen.
+    return !admission.isPaused()
+        && builder.enableDrafts()
+        && nowNs - pauseEndNs >= 0
+        && admission.getQueuedByteCount() >= config.targetEntryBytes();
+  }
+
+  private void offerDraft(Draft draft) {
     AtomicBoolean taken = new AtomicBoolean();
     for (EventLoop other : otherLoops) {
       other.execute(
           () -> {
             if (taken.compareAndSet(false, true)) {
-              offered.prepareEntries();
-              loop.execute(() -> onDraftPrepared(other));
+              draft.entries.prepareEntries();
+              loop.execute(() -> onDraftPrepared(draft, other));
             }
           });
     }
   }
 
-  private void onDraftPrepared(EventLoop preparingLoop) {
+  private void onDraftPrepared(Draft draft, EventLoop preparingLoop) {
     if (stopped) {
       return;
     }
     otherLoops.remove(preparingLoop);
     otherLoops.addFirst(preparingLoop);
     builder.acquireDraft();
-    prepared = true;
-    progressTimeNs = loop.getStepTimeNs();
-    EntryDraft current = Objects.requireNonNull(draft);
-    for (int source = 0; source < channels.size(); source++) {
-      MalformedDataException error = current.findError(source);
+    if (drafts.size() == 1) {
+      progressTimeNs = loop.getStepTimeNs();
+    }
+    draft.prepared = true;
+    for (int source = 0; source < draft.channels.size(); source++) {
+      MalformedDataException error = draft.entries.findError(source);
       if (error != null) {
-        admission.closeChannel(channels.get(source), error);
+        admission.closeChannel(draft.channels.get(source), error);
       }
     }
-    finishIfEmpty();
+    removeIfEmpty(draft);
     preparedListener.run();
   }
 
-  private void finishIfEmpty() {
-    if (!builder.hasDraftEntries()) {
-      draft = null;
-      untakenRequestCount = 0;
+  private void removeIfEmpty(Draft draft) {
+    if (!draft.entries.hasEntries()) {
+      drafts.remove(draft);
+      spareDrafts.push(draft);
     }
   }
 }

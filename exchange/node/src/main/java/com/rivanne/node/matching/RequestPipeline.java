@@ -311,6 +311,12 @@ final class RequestPipeline implements BatchAdmission.Listener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
+    if (drafts.isSecondDraftDue()
+        && unproposedEntries.isEmpty()
+        && getSpace() == Space.AVAILABLE
+        && isEntryDue(admission.getQueuedByteCount())) {
+      drafts.startDraft();
+    }
     while (drafts.tryOpenEntry()) {
       proposeOpenEntry(openEntry.getLength());
     }
