@@ -139,7 +139,7 @@ paths:
       description: |
         Repeat the request with `cursor` while `has_more` is true; a page can be empty. The pages
         then hold every fill acknowledged before the first request, exactly once and each
-        instrument's in order. Keep the last cursor to poll for later fills. The same holds for `busts`.
+        instrument's in order. Keep the last cursor to poll for later fills. The same holds for `busts` and `splits`.
       parameters:
         - $ref: "#/components/parameters/firm"
         - $ref: "#/components/parameters/instrument"
@@ -244,12 +244,24 @@ paths:
       summary: List the instruments, with their phases and prices
       parameters:
         - { name: search, in: query, description: "A part of the symbol, in any letter case.", schema: { type: string } }
-        - { name: state, in: query, schema: { type: string, enum: [trading, auction, halted, closed] } }
+        - { name: state, in: query, schema: { type: string, enum: [trading, auction, halted, closed, delisted] } }
         - { name: limit, in: query, schema: { type: integer, minimum: 0 } }
       responses:
         "200":
           description: Every selected instrument.
           content: { application/json: { schema: { $ref: "#/components/schemas/Instruments" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/instruments/changes:
+    get:
+      operationId: listChanges
+      summary: List the announced and past tick changes, delistings and splits
+      responses:
+        "200":
+          description: The changes, by day and instrument.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Changes" } } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -544,7 +556,7 @@ components:
 
     Fills:
       type: object
-      required: [firm, fills, busts, next_cursor, has_more]
+      required: [firm, fills, busts, splits, next_cursor, has_more]
       properties:
         firm: { $ref: "#/components/schemas/Firm" }
         fills: { type: array, items: { $ref: "#/components/schemas/Fill" } }
@@ -552,6 +564,16 @@ components:
           type: array
           description: Each reverses a fill. It repeats that fill's fields, except for its own `epoch` and `time`.
           items: { $ref: "#/components/schemas/Fill" }
+        splits:
+          type: array
+          description: Each is a change of the firm's position by a split.
+          items:
+            type: object
+            required: [epoch, instrument, change]
+            properties:
+              epoch: { $ref: "#/components/schemas/Count" }
+              instrument: { type: string }
+              change: { type: integer }
         next_cursor: { type: string }
         has_more: { type: boolean }
 
@@ -604,6 +626,26 @@ components:
                 type: string
                 description: The hexadecimal SHA-256 of these rows, each as epoch, firm, asset and change, separated by tabs and ended by a line feed.
 
+    Changes:
+      type: object
+      required: [changes]
+      properties:
+        changes:
+          type: array
+          items:
+            type: object
+            required: [instrument, id, day, type, tick_size, new_shares, old_shares, state, epoch]
+            properties:
+              instrument: { type: string }
+              id: { type: string }
+              day: { type: integer, description: The first trading day with the change. }
+              type: { enum: [tick, delist, split] }
+              tick_size: { type: [string, "null"] }
+              new_shares: { type: [integer, "null"] }
+              old_shares: { type: [integer, "null"] }
+              state: { enum: [scheduled, adjusting, applied, withdrawn, failed] }
+              epoch: { type: [integer, "null"], description: "The epoch in which it was applied, whose nets have a split's shares." }
+
     Instruments:
       type: object
       required: [instruments, state_counts]
@@ -620,7 +662,7 @@ components:
             properties:
               symbol: { type: string }
               tick_size: { $ref: "#/components/schemas/Decimal" }
-              state: { type: string, enum: [trading, auction, halted, closed, unknown], description: Unknown if the shard does not answer. }
+              state: { type: string, enum: [trading, auction, halted, closed, delisted, unknown], description: Unknown if the shard does not answer. }
               band_lower: { type: [string, "null"], description: The lowest price that may trade. Null without a band. }
               band_upper: { type: [string, "null"] }
               auction:

@@ -9,7 +9,7 @@ import { createTable } from "./table.js";
 
 const POLL_INTERVAL_MS = 2000;
 const MAX_ROW_COUNT = 100;
-const STATES = ["trading", "auction", "halted", "closed", "unknown"];
+const STATES = ["trading", "auction", "halted", "closed", "delisted", "unknown"];
 const COLUMNS = {
   symbol: "Instrument",
   state: "Phase",

@@ -132,9 +132,7 @@ final class SessionLogon {
       onLogon(decoder.readLogonAccepted(this::findReferenceData));
       return;
     }
-    logon =
-        decoder.readLogonUpdate(
-            this::findReferenceData, getLogon().referenceData().getInstruments());
+    logon = decoder.readLogonUpdate(this::findReferenceData, getLogon().referenceData());
     resources.referenceData = logon.referenceData();
     listener.onListingChange(getLogon());
   }

@@ -215,7 +215,14 @@ final class FakeVenue {
     private void onQuery(Query query) {
       if (queryReason == Reason.NONE && shardListing.getInstruments().size() > announcedCount) {
         var update = new LogonAccepted(1, FIRMS, shardListing);
-        sendMessage(writer -> encoder.writeLogonUpdate(writer, update, announcedCount));
+        sendMessage(
+            writer ->
+                encoder.writeLogonUpdate(
+                    writer,
+                    update,
+                    update.referenceData().getInstruments().stream()
+                        .skip(announcedCount)
+                        .toList()));
         announcedCount = shardListing.getInstruments().size();
       }
       Long orderId = orderIdsByClientId.get(query.clientOrderId().toString());

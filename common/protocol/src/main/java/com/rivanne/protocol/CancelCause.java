@@ -18,7 +18,9 @@ public enum CancelCause {
   /** The order expired at the close of its trading day. */
   DAY_CLOSED,
   /** The remainder of a market order could have traded only outside the price band. */
-  PRICE_BAND;
+  PRICE_BAND,
+  /** The operator changed the instrument's tick size, or split or delisted it. */
+  INSTRUMENT_CHANGED;
 
   private static final CancelCause[] BY_CODE = values();
 

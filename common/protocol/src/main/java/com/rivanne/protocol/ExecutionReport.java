@@ -19,6 +19,9 @@ public final class ExecutionReport {
   private static final int PRICE_BAND_BITS =
       (CancelCause.UNFILLED.getCode() << CANCEL_CAUSE_SHIFT) | AGGRESSOR;
   private static final int PRICE_BAND_CODE = CancelCause.PRICE_BAND.getCode();
+  // A reader that does not know the tenth sees MASS_CANCEL.
+  private static final int INSTRUMENT_CHANGED_BITS =
+      (CancelCause.MASS_CANCEL.getCode() << CANCEL_CAUSE_SHIFT) | AGGRESSOR;
 
   private final ClientOrderId clientOrderId = new ClientOrderId();
   // Enums are held as codes, because G1 follows a reference store with a memory fence.
@@ -251,9 +254,9 @@ public final class ExecutionReport {
         | (sideCode << SIDE_SHIFT)
         | (aggressor ? AGGRESSOR : 0)
         | (auctionFill ? AUCTION : 0)
-        | (cancelCauseCode == PRICE_BAND_CODE
-            ? PRICE_BAND_BITS
-            : cancelCauseCode << CANCEL_CAUSE_SHIFT);
+        | (cancelCauseCode < PRICE_BAND_CODE
+            ? cancelCauseCode << CANCEL_CAUSE_SHIFT
+            : cancelCauseCode == PRICE_BAND_CODE ? PRICE_BAND_BITS : INSTRUMENT_CHANGED_BITS);
   }
 
   /** Unpacks the output of {@link #getAttributes()}. */
@@ -265,6 +268,9 @@ public final class ExecutionReport {
     if ((value & -AGGRESSOR) == PRICE_BAND_BITS) {
       aggressor = false;
       cancelCauseCode = PRICE_BAND_CODE;
+    } else if ((value & -AGGRESSOR) == INSTRUMENT_CHANGED_BITS) {
+      aggressor = false;
+      cancelCauseCode = CancelCause.INSTRUMENT_CHANGED.getCode();
     }
     // This field has unassigned codes, for which fromCode throws.
     kindCode =

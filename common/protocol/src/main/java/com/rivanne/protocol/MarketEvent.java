@@ -26,6 +26,9 @@ public final class MarketEvent {
   private static final int NO_AGGRESSOR = 1 << 5;
   private static final int PHASE_MASK = 0b11;
   private static final int AUCTION_TYPE_SHIFT = 6;
+  // The fifth phase exceeds two bits. A reader that does not know it sees CLOSED.
+  private static final int DELISTED_BITS =
+      (TradingPhase.CLOSED.getCode() << SIDE_SHIFT) | (1 << AUCTION_TYPE_SHIFT);
   private static final Kind[] KINDS = Kind.values();
 
   /** The ordinal is the code on the wire, so only append constants. */
@@ -95,7 +98,9 @@ public final class MarketEvent {
     // The phase replaces the side.
     addAttributes(
         writer,
-        (state.phase().getCode() << SIDE_SHIFT)
+        (state.phase() == TradingPhase.DELISTED
+                ? DELISTED_BITS
+                : state.phase().getCode() << SIDE_SHIFT)
             | (auctionType == null ? 0 : auctionType.getCode() << AUCTION_TYPE_SHIFT));
   }
 
@@ -221,7 +226,10 @@ public final class MarketEvent {
 
   /** Returns the content of a {@link Kind#STATE} event. */
   public TradingState getState() {
-    TradingPhase phase = TradingPhase.fromCode((getAttributes() >> SIDE_SHIFT) & PHASE_MASK);
+    TradingPhase phase =
+        (getAttributes() & ~KIND_MASK) == DELISTED_BITS
+            ? TradingPhase.DELISTED
+            : TradingPhase.fromCode((getAttributes() >> SIDE_SHIFT) & PHASE_MASK);
     AuctionType auctionType =
         phase == TradingPhase.AUCTION
             ? AuctionType.fromCode(getAttributes() >> AUCTION_TYPE_SHIFT)

@@ -65,6 +65,8 @@ public enum Reason {
   NO_REFERENCE_PRICE(25, ResultStatus.REJECTED),
   /** The order would take the firm's gross or net exposure over its credit limit. */
   CREDIT_LIMIT(26, ResultStatus.REJECTED),
+  /** The instrument is in {@link TradingPhase#DELISTED}. */
+  INSTRUMENT_DELISTED(30, ResultStatus.REJECTED),
 
   /** Settlement trails matching by more than 100 epochs. */
   SETTLEMENT_LAG(64, ResultStatus.BUSY),

@@ -9,7 +9,9 @@ public enum TradingPhase {
   HALTED(Reason.INSTRUMENT_HALTED),
   CLOSED(Reason.MARKET_CLOSED),
   /** Orders rest without matching until the auction ends; see {@link AuctionType}. */
-  AUCTION(Reason.NONE);
+  AUCTION(Reason.NONE),
+  /** The instrument never trades again. */
+  DELISTED(Reason.INSTRUMENT_DELISTED);
 
   private static final TradingPhase[] BY_CODE = values();
 

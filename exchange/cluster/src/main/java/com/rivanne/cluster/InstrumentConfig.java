@@ -21,4 +21,13 @@ public record InstrumentConfig(int id, String symbol, long tickSize, int shard) 
     writer.writeVarLong(tickSize);
     writer.writeVarInt(shard);
   }
+
+  /** As {@link #equals}, but for the tick size, which can change. */
+  public boolean isSameInstrument(InstrumentConfig other) {
+    return withTickSize(other.tickSize).equals(other);
+  }
+
+  public InstrumentConfig withTickSize(long value) {
+    return new InstrumentConfig(id, symbol, value, shard);
+  }
 }

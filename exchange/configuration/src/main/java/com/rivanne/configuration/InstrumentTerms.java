@@ -24,10 +24,15 @@ public record InstrumentTerms(String symbol, long tickSize, @Nullable Integer sh
     if (problem != null) {
       throw new InputException("symbol '" + symbol + "' " + problem);
     }
+    return new InstrumentTerms(symbol.strip(), parseTickSize(tickSize), null);
+  }
+
+  /** Returns a command-line argument in units of 0.0001. */
+  public static long parseTickSize(BigDecimal tickSize) {
     if (!Limits.isValidPrice(Prices.toUnits(tickSize))) {
       throw new InputException("tick size " + tickSize + " " + TICK_SIZE_PROBLEM);
     }
-    return new InstrumentTerms(symbol.strip(), Prices.toUnits(tickSize), null);
+    return Prices.toUnits(tickSize);
   }
 
   public InstrumentConfig toInstrument(int id, int shardCount) {

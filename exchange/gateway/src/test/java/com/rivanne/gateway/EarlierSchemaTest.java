@@ -2,6 +2,10 @@ package com.rivanne.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.control.FirmValues;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardListing;
+import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.codec.LittleEndian;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
@@ -9,7 +13,9 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.SessionError;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,14 +31,7 @@ class EarlierSchemaTest {
       Reason expectedReason,
       int expectedAuctionFillCount,
       int expectedReportCount) {
-    TestClient client = fixture.connectClient();
-    client.sendFrame(
-        frame -> {
-          int start = frame.getLength();
-          new MessageEncoder().writeLogon(frame, new Logon("bureau", 1, 0, 0));
-          LittleEndian.putShort(frame.getArray(), start + HEADER_VERSION_OFFSET, schemaVersion);
-        });
-    fixture.runUntil(() -> client.loggedOn);
+    TestClient client = logOn(schemaVersion);
     client.subscribeFromNow(FirmSet.of(1));
     fixture.runEpochs(2);
 
@@ -50,5 +49,42 @@ class EarlierSchemaTest {
     assertThat(client.getReportSequences(0))
         .isEqualTo(List.of(1L, 2L).subList(0, expectedReportCount));
     assertThat(client.auctionFillCount).isEqualTo(expectedAuctionFillCount);
+  }
+
+  @Test
+  void shouldAnnounceATickSizeOnceAndIgnoreThatOfADeposedLeader() {
+    TestClient earlier = logOn(1);
+    TestClient current = logOn(2);
+    long tenure = fixture.shards.getFirst().tenure;
+
+    announceTickSize(tenure + 1, 500);
+    announceTickSize(tenure, 100);
+
+    assertThat(earlier.errorCode).isEqualTo(SessionError.Code.UNAVAILABLE);
+    assertThat(current.errorCode).isNull();
+    assertThat(current.logonAcceptedCount).isEqualTo(2);
+  }
+
+  private void announceTickSize(long tenure, long tickSize) {
+    var instrument = fixture.cluster.instruments().getFirst().withTickSize(tickSize);
+    var listing =
+        new ShardListing(0, fixture.cluster.firmCount(), List.of(instrument), Listing.EMPTY);
+    fixture
+        .matchingNodes
+        .getFirst()
+        .broadcastMessage(new ControlsNotice(0, tenure, listing, FirmValues.EMPTY)::send);
+    fixture.runEpochs(1);
+  }
+
+  private TestClient logOn(int schemaVersion) {
+    TestClient client = fixture.connectClient();
+    client.sendFrame(
+        frame -> {
+          int start = frame.getLength();
+          new MessageEncoder().writeLogon(frame, new Logon("bureau", 1, 0, 0));
+          LittleEndian.putShort(frame.getArray(), start + HEADER_VERSION_OFFSET, schemaVersion);
+        });
+    fixture.runUntil(() -> client.loggedOn);
+    return client;
   }
 }

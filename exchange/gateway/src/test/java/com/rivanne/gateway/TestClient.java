@@ -44,6 +44,7 @@ final class TestClient implements ConnectionHandler {
   final Connection connection;
   long settledEpoch = Subscribe.FROM_NOW;
   int heartbeatCount;
+  int logonAcceptedCount;
   boolean usesPackedMessages;
   boolean loggedOn;
   boolean closed;
@@ -128,7 +129,10 @@ final class TestClient implements ConnectionHandler {
   public void onFrame(Connection source, ByteReader frame) {
     MessageType type = decoder.wrap(frame);
     switch (type) {
-      case LOGON_ACCEPTED -> loggedOn = true;
+      case LOGON_ACCEPTED -> {
+        loggedOn = true;
+        logonAcceptedCount++;
+      }
       case HEARTBEAT -> heartbeatCount++;
       case QUERY_RESULT -> queryResults.add(decoder.readQueryResult());
       case REPORT -> {

@@ -41,7 +41,7 @@ import java.util.Arrays;
  *       sequence. Then the links, the other fields of restated orders, and the fill numbers and
  *       quantities that do not follow from earlier events.
  *   <tr><td>Clock<td>The epoch and time, where they change
- *   <tr><td>Busts<td>Each in its own encoding
+ *   <tr><td>Busts and transfers<td>Each in its own encoding
  * </table>
  *
  * <ul>
@@ -332,7 +332,7 @@ final class BlockPacker {
 
   private ByteWriter drainColumns(EventRows rows) {
     block.clear();
-    int version = EventFormat.MASKED_VERSION | (rows.busts.isEmpty() ? 0 : EventFormat.HAS_BUSTS);
+    int version = EventFormat.MASKED_VERSION | (rows.trailer.isEmpty() ? 0 : EventFormat.HAS_BUSTS);
     EventFormat.writeHeader(block, version, rows.firstSequence, rows.earlierFillCount);
     int headCount = rows.getHeadCount();
     KeyPacker.Keys keys = new KeyPacker.Keys(firms, ids, rows.ids);
@@ -368,7 +368,7 @@ final class BlockPacker {
     for (int field = 0; field < EventRows.CLOCK_WORDS; field++) {
       writeClockField(rows, field);
     }
-    rows.busts.forEach(bust -> bust.writeTo(block));
+    block.writeBytes(rows.trailer);
     return block;
   }
 

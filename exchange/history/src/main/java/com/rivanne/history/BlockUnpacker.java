@@ -1,6 +1,7 @@
 package com.rivanne.history;
 
 import com.rivanne.cluster.history.Bust;
+import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.history.column.WordReader;
@@ -25,7 +26,7 @@ final class BlockUnpacker implements EventDecoder.Body {
   private final ClockField clockTime = new ClockField();
   private final ClientOrderId soughtId = new ClientOrderId();
   private final IntArrayList foundHeads = new IntArrayList();
-  private ByteReader busts = new ByteReader();
+  private ByteReader trailer = new ByteReader();
   // The current head, and its events that have not been read.
   private long kind;
   private int pendingFillCount;
@@ -46,7 +47,7 @@ final class BlockUnpacker implements EventDecoder.Body {
     unpacker.clockHead.readColumn(block);
     unpacker.clockEpoch.readColumn(block);
     unpacker.clockTime.readColumn(block);
-    unpacker.busts = block;
+    unpacker.trailer = block;
     return unpacker;
   }
 
@@ -143,7 +144,10 @@ final class BlockUnpacker implements EventDecoder.Body {
       if (EventKinds.isBust(kind)) {
         expiryPending = false;
         event.setType(EventType.BUST);
-        event.addBust(Bust.readFrom(busts));
+        event.addBust(Bust.readFrom(trailer));
+      } else if (EventKinds.isTransfer(kind)) {
+        event.setType(EventType.TRANSFER);
+        event.addTransfer(SplitTransfer.readFrom(trailer));
       }
     }
     event.sequence = sequence;

@@ -1,6 +1,7 @@
 package com.rivanne.history;
 
 import com.rivanne.cluster.history.Bust;
+import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
@@ -58,6 +59,8 @@ final class Event {
   int passiveFirm;
   final ClientOrderId passiveClientOrderId = new ClientOrderId();
   long passiveRemainingQuantity;
+  // Valid for TRANSFER only.
+  private @Nullable SplitTransfer transfer;
   // Valid for BUST only.
   private @Nullable Bust bust;
 
@@ -166,6 +169,16 @@ final class Event {
   void addBust(Bust value) {
     clearResult();
     bust = value;
+    fillCount++;
+  }
+
+  SplitTransfer getTransfer() {
+    return Objects.requireNonNull(transfer);
+  }
+
+  void addTransfer(SplitTransfer value) {
+    clearResult();
+    transfer = value;
     fillCount++;
   }
 

@@ -47,7 +47,7 @@ final class EventFormat {
   static final int EXTENDED_VERSION = 3;
   // Cluster version 5 writes these.
   static final int MASKED_VERSION = 4;
-  // In the version byte of a block whose last column is followed by one Bust for each of its busts.
+  // In the version byte of a block whose last column is followed by its busts or transfers.
   static final int HAS_BUSTS = 0x80;
 
   // A smaller tag is an accepted request, and starts OrderRequest.writeAttributes.

@@ -114,6 +114,15 @@ final class EventKinds {
     return getCategory(kind) == PADDING && hasExpiry(kind);
   }
 
+  /** A split's transfer is padding with a detail. The block's end has its content too. */
+  static long createTransferKind() {
+    return createKind(PADDING) | (1L << DETAIL_SHIFT);
+  }
+
+  static boolean isTransfer(long kind) {
+    return getCategory(kind) == PADDING && getDetail(kind) != 0;
+  }
+
   static CancelCause getExpiryCause(long kind) {
     return CancelCause.fromCode(getDetail(kind) ^ CancelCause.UNFILLED.getCode());
   }

@@ -1,8 +1,11 @@
 package com.rivanne.history;
 
 import com.rivanne.cluster.control.BustTrade;
+import com.rivanne.cluster.control.ChangeCommand.BookSplit.Transfer;
+import com.rivanne.cluster.control.InstrumentChange.Split;
 import com.rivanne.cluster.history.Bust;
 import com.rivanne.cluster.history.BustedFill;
+import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.SequenceGaps.PendingRange;
@@ -332,6 +335,18 @@ public final class EventRecorder {
             sellerOpenQuantity));
     busts.addBust(event.getBust());
     publishEvent();
+  }
+
+  /** Records shares that a split moves. */
+  public SplitTransfer appendTransfer(int instrumentId, Split split, Transfer transfer) {
+    checkOrderInProgress(false);
+    finishLegacyBlock();
+    startEvent(EventType.TRANSFER);
+    event.addTransfer(
+        new SplitTransfer(
+            event.fillCount + 1, event.epoch, event.timeUs, instrumentId, split, transfer));
+    publishEvent();
+    return event.getTransfer();
   }
 
   public BustTable getBusts() {

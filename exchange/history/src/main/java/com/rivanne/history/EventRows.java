@@ -1,12 +1,10 @@
 package com.rivanne.history;
 
-import com.rivanne.cluster.history.Bust;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.column.IdWords;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +53,8 @@ final class EventRows implements BlockEncoder {
   final ExtensionRows extensions = new ExtensionRows();
   // The index and the amount of each fill that is less than both orders' remainders.
   final LongArrayList shortfalls = new LongArrayList();
-  final List<Bust> busts = new ArrayList<>();
+  // The content of each bust and transfer, in event order.
+  final ByteWriter trailer = new ByteWriter(0);
   long[] words;
   long[] clocks = new long[INITIAL_ROW_COUNT * CLOCK_WORDS];
   int clockCount;
@@ -115,7 +114,7 @@ final class EventRows implements BlockEncoder {
     ids.clear();
     extensions.clear();
     shortfalls.clear();
-    busts.clear();
+    trailer.clear();
   }
 
   @Override
@@ -150,7 +149,11 @@ final class EventRows implements BlockEncoder {
       case EXPIRED -> writeExpiry(event);
       case BUST -> {
         addHead(EventKinds.createBustKind(), 0, IdWords.EMPTY, event);
-        busts.add(event.getBust());
+        event.getBust().writeTo(trailer);
+      }
+      case TRANSFER -> {
+        addHead(EventKinds.createTransferKind(), 0, IdWords.EMPTY, event);
+        event.getTransfer().writeTo(trailer);
       }
       case CANCELLED -> {
         long kind = EventKinds.createKind(EventKinds.REQUEST, event);

@@ -21,6 +21,8 @@ enum EventType {
    * The reversal of a fill. Takes the sequence of the buyer's report and then that of the seller's.
    */
   BUST(2),
+  /** Shares that a split moves between a firm and the venue account. Has no report. */
+  TRANSFER(1),
   /** The unfilled remainder of an order did not rest. */
   EXPIRED(1),
   /** Restates the current request at the start of a block, so that each block decodes alone. */
@@ -40,7 +42,7 @@ enum EventType {
   boolean startsRequest() {
     return switch (this) {
       case ACCEPTED, REPLACED, CANCELLED, MASS_CANCELLED, REJECTED -> true;
-      case FILL, AUCTION_FILL, BUST, EXPIRED, CONTINUATION, GAP, PADDING -> false;
+      case FILL, AUCTION_FILL, BUST, TRANSFER, EXPIRED, CONTINUATION, GAP, PADDING -> false;
     };
   }
 

@@ -6,6 +6,7 @@ import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.history.FillCodec;
 import com.rivanne.cluster.history.FillsPage;
 import com.rivanne.cluster.history.FillsRequest;
+import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Side;
 
@@ -52,6 +53,9 @@ final class FillScan {
       fill.setParty(event.getSide().getOpposite(), event.passiveFirm, event.passiveClientOrderId);
       codec.writeFill(rows, fill);
     }
+    if (event.getType() == EventType.TRANSFER && !request.selection().bustsOnly()) {
+      writeTransfer(event.getTransfer());
+    }
     throughSequence = event.getLastSequence();
     throughEpoch = event.epoch;
     return rows.getLength() < request.maxRowBytes();
@@ -91,5 +95,15 @@ final class FillScan {
 
   FillsPage createPage() {
     return new FillsPage(throughSequence, throughEpoch, rows.toByteArray());
+  }
+
+  private void writeTransfer(SplitTransfer transfer) {
+    if (request
+        .selection()
+        .includesFill(
+            transfer.instrumentId(), transfer.getFirm(Side.BUY), transfer.getFirm(Side.SELL))) {
+      fill.setTransfer(transfer);
+      codec.writeFill(rows, fill);
+    }
   }
 }

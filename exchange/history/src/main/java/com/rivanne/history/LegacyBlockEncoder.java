@@ -58,7 +58,7 @@ final class LegacyBlockEncoder implements BlockEncoder {
     switch (event.getType()) {
       case ACCEPTED -> writeRequest(event.request);
       case FILL -> writeFillFields(event);
-      case AUCTION_FILL, BUST ->
+      case AUCTION_FILL, BUST, TRANSFER ->
           throw new IllegalStateException("a varint block has no " + event.getType());
       case GAP -> block.writeByte(EventFormat.GAP_TAG);
       case PADDING -> block.writeByte(EventFormat.PADDING_TAG);

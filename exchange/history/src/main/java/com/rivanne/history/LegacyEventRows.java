@@ -196,7 +196,7 @@ final class LegacyEventRows implements BlockEncoder {
                   EventKinds.createKind(EventKinds.EXPIRED), event.getCancelCause());
       case PADDING -> words[length++] = EventKinds.createKind(EventKinds.PADDING);
       case GAP -> words[length++] = EventKinds.createKind(EventKinds.GAP);
-      case ACCEPTED, FILL, AUCTION_FILL, BUST ->
+      case ACCEPTED, FILL, AUCTION_FILL, BUST, TRANSFER ->
           throw new IllegalArgumentException("type is " + type);
     }
   }

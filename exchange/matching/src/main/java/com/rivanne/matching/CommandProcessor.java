@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.control.AuctionCommand;
 import com.rivanne.cluster.control.BustTrade;
+import com.rivanne.cluster.control.ChangeCommand;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
@@ -19,11 +20,13 @@ import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.auction.Auctions;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
+import com.rivanne.settlement.ShardEpochs;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
@@ -38,6 +41,7 @@ public final class CommandProcessor {
   private final Auctions auctions;
   private final ExposureTracker exposures;
   private final PriceBands bands;
+  private final InstrumentChanges changes;
   private final SessionTable sessions = new SessionTable();
   private final RevocationTable revocations;
   private final ReferenceRejections rejections;
@@ -46,14 +50,15 @@ public final class CommandProcessor {
   private int lastCancelledCount;
 
   CommandProcessor(
-      int shard,
+      ShardHistory history,
+      ShardEpochs epochs,
       Markets markets,
       MatchingEngine engine,
       RevocationTable revocations,
       ReferenceRejections rejections) {
     this.rejections = rejections;
     this.revocations = revocations;
-    this.shard = shard;
+    this.shard = history.getShard();
     this.markets = markets;
     this.bands = new PriceBands(markets);
     this.orders = markets.getOrders();
@@ -61,6 +66,9 @@ public final class CommandProcessor {
     this.riskChecker = engine.getRiskChecker();
     this.auctions = engine.getAuctions();
     this.exposures = engine.getExposures();
+    changes =
+        new InstrumentChanges(
+            markets, history, epochs, bulkCanceller, id -> changeHalts(List.of(id), true));
   }
 
   public ShardControls getControls() {
@@ -75,6 +83,10 @@ public final class CommandProcessor {
   /** Returns what market data shows of one of the shard's instruments. */
   public TradingState getTradingState(int instrumentId) {
     return markets.getTradingState(instrumentId);
+  }
+
+  public InstrumentChanges getChanges() {
+    return changes;
   }
 
   PriceBands getBands() {
@@ -108,6 +120,7 @@ public final class CommandProcessor {
         switch (ShardCommand.readFrom(entry)) {
           case SetHalted command -> setHalted(command);
           case AuctionCommand command -> applyAuctionCommand(command);
+          case ChangeCommand command -> changes.applyCommand(command);
           case SetBand command -> setBand(command);
           case SetFirmControl command -> setFirmControl(command);
           case SetCreditLimits command -> setCreditLimits(command);

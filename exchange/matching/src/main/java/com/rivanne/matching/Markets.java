@@ -75,6 +75,15 @@ final class Markets {
     uncontendedOrderCount = config.limits().getUncontendedOrderCount();
   }
 
+  /** The instrument must have no orders. */
+  void setTickSize(int instrumentId, long tickSize) {
+    getBook(instrumentId).setTickSize(tickSize);
+    List<InstrumentConfig> instruments = new ArrayList<>(config.instruments());
+    instruments.replaceAll(
+        listed -> listed.id() == instrumentId ? listed.withTickSize(tickSize) : listed);
+    config = new ShardConfig(firmCount, instruments, config.limits());
+  }
+
   ShardConfig getConfig() {
     return config;
   }

@@ -41,7 +41,7 @@ final class ShardComponents {
     engine = new MatchingEngine(markets, history, epochs, queries);
     auctions = engine.getAuctions();
     commands =
-        new CommandProcessor(history.getShard(), markets, engine, revocations, referenceRejections);
+        new CommandProcessor(history, epochs, markets, engine, revocations, referenceRejections);
     days = new TradingDays(epochs, history, engine.getBulkCanceller(), this::closeMarkets);
     clock = new ShardClock(history, days);
   }
@@ -103,6 +103,7 @@ final class ShardComponents {
   private void closeMarkets(int day) {
     if (rules.hasAuctions()) {
       auctions.closeDay(day);
+      commands.getChanges().startDueChanges(day + 1);
     }
     engine.getExposures().startDay();
   }

@@ -39,6 +39,7 @@ final class ShardSnapshotCodec {
     var sessions = shard.commands.getSessions();
     var bands = shard.commands.getBands();
     var closingPrices = shard.auctions.getClosingPrices();
+    var changes = shard.commands.getChanges();
     var references = shard.referenceRejections;
     var scanLimiter = shard.engine.getScanLimiter();
     var idBounds = shard.history.getDays().getInstrumentIdBounds();
@@ -62,6 +63,7 @@ final class ShardSnapshotCodec {
         new Section("bands", bands::captureState, bands::restoreState),
         // Needs the last prices, which are in the section before.
         new Section("auctions", shard.auctions::captureState, shard.auctions::restoreState),
+        new Section("instrument-changes", changes::captureState, changes::restoreState),
         new Section("closing-prices", closingPrices::captureState, closingPrices::restoreState),
         new Section(
             "revocations", shard.revocations::captureState, shard.revocations::restoreState),

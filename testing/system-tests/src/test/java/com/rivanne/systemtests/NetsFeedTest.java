@@ -7,12 +7,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.rivanne.client.ClientCredential;
 import com.rivanne.codec.Sha256;
-import com.rivanne.configuration.ClusterDirectory;
-import com.rivanne.configuration.ClusterFileReader;
-import com.rivanne.configuration.Deployment;
-import com.rivanne.configuration.Listener;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +32,7 @@ class NetsFeedTest extends UpFixture {
     long lastEpoch;
     try {
       submitTrades();
-      killLedgerLeader();
+      killLeader("/ledger/leader");
       submitTrades();
       commands.runInProcess("day close 1").assertSuccess();
       closeEpoch = readCloseEpoch();
@@ -198,19 +193,6 @@ class NetsFeedTest extends UpFixture {
     commands.runInProcess("replay", writeOrderFile(rows.toString())).assertSuccess();
   }
 
-  private void killLedgerLeader() throws InterruptedException {
-    JsonNode status =
-        Polling.waitForValue(
-            "the ledger has a leader",
-            () -> commands.runInProcess("status --format json").parseJson(),
-            found -> found.at("/ledger/leader").isTextual());
-    for (JsonNode node : status.get("nodes")) {
-      if (node.get("name").equals(status.at("/ledger/leader"))) {
-        ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly();
-      }
-    }
-  }
-
   private long readCloseEpoch() throws IOException {
     return connectApi("1")
         .sendGet("/v1/statement?day=1")
@@ -230,20 +212,6 @@ class NetsFeedTest extends UpFixture {
       nextEpoch = body.get("next_epoch").asLong();
     }
     return epochs;
-  }
-
-  private ApiClient connectApi(String firms) throws IOException {
-    commands.runInProcess("credential firms-" + firms + " --firms " + firms).assertSuccess();
-    var cluster = new ClusterDirectory(commands.clusterDirectory());
-    var credential = ClientCredential.load(cluster.getClientCredentialFile("firms-" + firms));
-    Deployment deployment = ClusterFileReader.readDeployment(cluster);
-    var listeners = deployment.getAddresses(deployment.getNode("gateway-1")).listeners();
-    return new ApiClient(
-        listeners.get(Listener.HTTP).advertised(), credential.authority(), credential.token());
-  }
-
-  private String readOutput(String command) {
-    return commands.runInProcess(command).assertSuccess().stdout();
   }
 
   private static String formatRows(JsonNode epoch) {

@@ -1,7 +1,11 @@
 package com.rivanne.systemtests;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.rivanne.client.ClientCredential;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.Listener;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -52,5 +56,33 @@ abstract class UpFixture {
         "firm,client_order_id,action,instrument,side,type,time_in_force,price,quantity,"
             + "original_client_order_id\n";
     return Files.writeString(Files.createTempFile(directory, "orders", ".csv"), header + rows);
+  }
+
+  /** {@code leaderPointer} is the JSON pointer of its name in the status. */
+  void killLeader(String leaderPointer) throws InterruptedException {
+    JsonNode status =
+        Polling.waitForValue(
+            leaderPointer + " is known",
+            () -> commands.runInProcess("status --format json").parseJson(),
+            found -> found.at(leaderPointer).isTextual());
+    for (JsonNode node : status.get("nodes")) {
+      if (node.get("name").equals(status.at(leaderPointer))) {
+        ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly();
+      }
+    }
+  }
+
+  ApiClient connectApi(String firms) throws IOException {
+    commands.runInProcess("credential firms-" + firms + " --firms " + firms).assertSuccess();
+    var cluster = new ClusterDirectory(commands.clusterDirectory());
+    var credential = ClientCredential.load(cluster.getClientCredentialFile("firms-" + firms));
+    Deployment deployment = ClusterFileReader.readDeployment(cluster);
+    var listeners = deployment.getAddresses(deployment.getNode("gateway-1")).listeners();
+    return new ApiClient(
+        listeners.get(Listener.HTTP).advertised(), credential.authority(), credential.token());
+  }
+
+  String readOutput(String command) {
+    return commands.runInProcess(command).assertSuccess().stdout();
   }
 }

@@ -17,6 +17,7 @@ final class AuditResults {
   private long settledEpoch;
   private long settledFillCount;
   private long settledBustCount;
+  private long settledTransferCount;
   private long unsettledFillCount;
   private long rowCount;
   private int replicaCount;
@@ -46,6 +47,11 @@ final class AuditResults {
     settledBustCount++;
   }
 
+  /** {@link #countEpoch} counts a split's transfer as a fill too. */
+  synchronized void countSettledTransfer() {
+    settledTransferCount++;
+  }
+
   synchronized void countUnsettledFills(long fillCount) {
     unsettledFillCount += fillCount;
   }
@@ -58,7 +64,7 @@ final class AuditResults {
     return new AuditReport(
         firstEpoch,
         settledEpoch,
-        settledFillCount - settledBustCount,
+        settledFillCount - settledBustCount - settledTransferCount,
         settledBustCount,
         unsettledFillCount,
         rowCount,

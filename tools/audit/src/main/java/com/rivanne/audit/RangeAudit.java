@@ -4,6 +4,7 @@ import com.rivanne.cluster.EpochHash;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.history.Fill;
 import com.rivanne.cluster.history.FillSelection;
+import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.read.FillCursor;
 import com.rivanne.operator.read.HistorySource;
@@ -33,6 +34,7 @@ final class RangeAudit {
   private final EpochHash lastHash;
   private final AuditResults results;
   private final Executor executor;
+  private final SplitAudit splits;
 
   RangeAudit(
       HistorySource source,
@@ -47,6 +49,7 @@ final class RangeAudit {
     this.lastHash = lastHash;
     this.results = results;
     this.executor = executor;
+    splits = new SplitAudit(source, results);
     results.setEpochs(previousDay.closeEpoch() + 1, lastEpoch);
   }
 
@@ -57,7 +60,7 @@ final class RangeAudit {
   List<CompletableFuture<ShardAudit>> openShards(Consumer<Fill> fillListener) {
     return IntStream.range(0, source.getShardCount())
         .mapToObj(source::getShard)
-        .map(shard -> openShard(shard, fillListener))
+        .map(shard -> openShard(shard, fill -> dispatchFill(fill, fillListener)))
         .toList();
   }
 
@@ -80,13 +83,23 @@ final class RangeAudit {
                             epochs.forEach(epochConsumer);
                             return recomputation.addEpochs(epochs);
                           })
-                      .thenCompose(_ -> recomputation.finishChecks(lastEpoch));
+                      .thenCompose(_ -> recomputation.finishChecks(lastEpoch))
+                      .thenCompose(_ -> splits.checkSplits(lastEpoch, executor));
                 }));
   }
 
   /** Checks that the epochs which {@code replica} stores lead from the first hash to the last. */
   CompletableFuture<Void> verifyHashChain(LedgerReader replica, String replicaName) {
     return readVerifiedEpochs(replica, replicaName, _ -> CompletableFuture.completedFuture(null));
+  }
+
+  private void dispatchFill(Fill fill, Consumer<Fill> fillListener) {
+    SplitTransfer transfer = fill.getTransfer();
+    if (transfer == null) {
+      fillListener.accept(fill);
+    } else {
+      splits.addTransfer(transfer);
+    }
   }
 
   private CompletableFuture<ShardAudit> openShard(ShardReader shard, Consumer<Fill> fillListener) {

@@ -116,12 +116,14 @@ final class ShardAudit {
     groups.getLast().addFill(fill);
     if (fill.getBust() != null) {
       results.countSettledBust();
+    } else if (fill.getTransfer() != null) {
+      results.countSettledTransfer();
     }
   }
 
   private void verifyUnsettledFill(Fill fill) {
     verifyPosition(fill);
-    results.countUnsettledFills(fill.getBust() == null ? 1 : 0);
+    results.countUnsettledFills(fill.getBust() == null && fill.getTransfer() == null ? 1 : 0);
   }
 
   private void verifyPosition(Fill fill) {
@@ -140,6 +142,10 @@ final class ShardAudit {
               + " is in instrument "
               + instrumentId
               + ", which is not on this shard");
+      return;
+    }
+    if (fill.getTransfer() != null) {
+      fillListener.accept(fill);
       return;
     }
     Bust bust = fill.getBust();

@@ -1,6 +1,7 @@
 package com.rivanne.protocol.wire;
 
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.MarketEvent;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.TradingPhase;
@@ -23,7 +24,7 @@ public final class EarlierSchemas {
   /** Returns the nearest reason with the same status that every schema version has. */
   public static Reason convertReason(Reason reason) {
     return switch (reason) {
-      case MARKET_CLOSED -> Reason.INSTRUMENT_HALTED;
+      case MARKET_CLOSED, INSTRUMENT_DELISTED -> Reason.INSTRUMENT_HALTED;
       case NOT_ALLOWED_IN_PHASE -> Reason.CONFLICTING_OPTIONS;
       case NO_REFERENCE_PRICE -> Reason.INVALID_PRICE;
       case CREDIT_LIMIT -> Reason.FIRM_VALUE_LIMIT;
@@ -37,7 +38,7 @@ public final class EarlierSchemas {
         result.queryId(),
         convertReason(result.reason()),
         result.matches().stream()
-            .map(match -> match.withReason(convertReason(match.reason())))
+            .map(match -> convertCauses(match).withReason(convertReason(match.reason())))
             .toList(),
         result.archivedDay(),
         result.listPosition(),
@@ -72,5 +73,27 @@ public final class EarlierSchemas {
         acceptsOrders ? TradingPhase.TRADING : TradingPhase.HALTED,
         state.lowerPrice(),
         state.upperPrice());
+  }
+
+  /** Returns the cause that such a client reads in the order's report. */
+  private static CancelCause convertCause(CancelCause cause) {
+    return cause == CancelCause.INSTRUMENT_CHANGED ? CancelCause.MASS_CANCEL : cause;
+  }
+
+  private static QueryResult.Match convertCauses(QueryResult.Match match) {
+    OrderTerms terms = match.terms();
+    OrderDetails details = match.details();
+    QueryResult.Match converted =
+        match.withDetails(
+            details == null ? null : details.withCancelCause(convertCause(details.cancelCause())));
+    return terms == null
+        ? converted
+        : converted.withTerms(
+            new OrderTerms(
+                terms.side(),
+                terms.price(),
+                terms.remainingQuantity(),
+                terms.timeUs(),
+                convertCause(terms.cancelCause())));
   }
 }

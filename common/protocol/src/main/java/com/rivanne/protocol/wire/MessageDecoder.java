@@ -141,11 +141,13 @@ public final class MessageDecoder {
 
   /** Reads the answer to a logon. {@code cache} finds known reference data by its digest. */
   public LogonAccepted readLogonAccepted(ReferenceDataCache cache) {
-    return readLogonUpdate(cache, List.of());
+    return readLogonUpdate(cache, null);
   }
 
-  /** Reads a {@code LogonAccepted} that lists only the instruments after {@code known}. */
-  public LogonAccepted readLogonUpdate(ReferenceDataCache cache, List<Instrument> known) {
+  /**
+   * Reads a {@code LogonAccepted} that lists only what was added to {@code known} or changed in it.
+   */
+  public LogonAccepted readLogonUpdate(ReferenceDataCache cache, @Nullable ReferenceData known) {
     return readRecord(() -> decodeLogonAccepted(cache, known));
   }
 
@@ -390,19 +392,28 @@ public final class MessageDecoder {
         version);
   }
 
-  private LogonAccepted decodeLogonAccepted(ReferenceDataCache cache, List<Instrument> known) {
+  private LogonAccepted decodeLogonAccepted(
+      ReferenceDataCache cache, @Nullable ReferenceData known) {
     var decoder = new LogonAcceptedDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     IntStream.Builder firmBounds = IntStream.builder();
     for (var range : decoder.permittedFirms()) {
       checkElementLength(range.actingBlockLength(), MinimumLengths.FIRM_RANGE_BYTES);
       firmBounds.add(range.firstFirm()).add(range.lastFirm());
     }
-    List<Instrument> instruments = new ArrayList<>(known);
+    List<Instrument> instruments =
+        new ArrayList<>(known == null ? List.of() : known.getInstruments());
     for (var element : decoder.instruments()) {
       checkElementLength(element.actingBlockLength(), MinimumLengths.INSTRUMENT_BYTES);
-      instruments.add(
-          new Instrument(
-              instruments.size(), element.symbol(), element.tickSize(), element.shard()));
+      String symbol = element.symbol();
+      Instrument changed = known == null ? null : known.findInstrument(symbol);
+      if (changed == null) {
+        instruments.add(
+            new Instrument(instruments.size(), symbol, element.tickSize(), element.shard()));
+      } else {
+        instruments.set(
+            changed.id(),
+            new Instrument(changed.id(), symbol, element.tickSize(), changed.shard()));
+      }
     }
     ReferenceData cached = cache.findReferenceData(decoder.referenceDigest());
     ReferenceData referenceData =

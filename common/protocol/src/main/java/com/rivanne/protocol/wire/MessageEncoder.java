@@ -96,15 +96,14 @@ public final class MessageEncoder {
   public void writeLogonAccepted(ByteWriter writer, LogonAccepted accepted, long cachedDigest) {
     ReferenceData referenceData = accepted.referenceData();
     boolean cached = cachedDigest == referenceData.getDigest();
-    writeLogonUpdate(writer, accepted, cached ? referenceData.getInstruments().size() : 0);
+    writeLogonUpdate(writer, accepted, cached ? List.of() : referenceData.getInstruments());
   }
 
-  /** Writes a {@code LogonAccepted} without the first {@code knownCount} instruments. */
-  public void writeLogonUpdate(ByteWriter writer, LogonAccepted accepted, int knownCount) {
+  /** Writes a {@code LogonAccepted} that lists only the new and changed {@code instruments}. */
+  public void writeLogonUpdate(
+      ByteWriter writer, LogonAccepted accepted, List<Instrument> instruments) {
     ReferenceData referenceData = accepted.referenceData();
     FirmSet firms = accepted.permittedFirms();
-    List<Instrument> instruments =
-        referenceData.getInstruments().subList(knownCount, referenceData.getInstruments().size());
     int variableBytes = MAX_GROUP_ELEMENT_BYTES * (firms.getRangeCount() + instruments.size());
     for (Instrument instrument : instruments) {
       variableBytes += MAX_UTF8_BYTES_PER_CHAR * instrument.symbol().length();

@@ -37,4 +37,17 @@ public record OrderDetails(
         cancelCause,
         value);
   }
+
+  OrderDetails withCancelCause(CancelCause value) {
+    return new OrderDetails(
+        clientOrderId,
+        cancelClientOrderId,
+        side,
+        price,
+        quantity,
+        filledQuantity,
+        filledValue,
+        value,
+        reportSequence);
+  }
 }

@@ -35,6 +35,18 @@ class AuctionEventsTest {
   }
 
   @Test
+  void decodesADelistingThatEarlierSchemaVersionsGetAsAHalt() {
+    var delisted = new TradingState(TradingPhase.DELISTED, 10, 20);
+    ByteWriter writer = new ByteWriter();
+    MarketEvent.appendState(writer, 1, 5, delisted, 9);
+    MarketData data = MarketData.wrap(0, 3, writer);
+
+    assertThat(listEvents(data).getFirst().getState()).isEqualTo(delisted);
+    assertThat(listEvents(EarlierSchemas.convertMarketData(data, 1)).getFirst().getState())
+        .isEqualTo(new TradingState(TradingPhase.HALTED, 10, 20));
+  }
+
+  @Test
   void earlierSchemaVersionsGetOnlyCodesThatTheyKnow() {
     List<MarketEvent> events = listEvents(EarlierSchemas.convertMarketData(createEvents(), 1));
 

@@ -10,6 +10,7 @@ import java.util.List;
 /** The answer to a {@link ControlRequest}, in the version of that request. */
 public sealed interface ControlResponse
     permits BustOutcome,
+        ShardChanges,
         ControlResponse.Outcome,
         ControlResponse.RejectionPage,
         ControlResponse.ClosingPrices,
@@ -21,6 +22,7 @@ public sealed interface ControlResponse
     return switch (type) {
       case Refusal.TYPE -> new Refusal(frame.readString());
       case BustOutcome.TYPE -> BustOutcome.readFrom(frame);
+      case ShardChanges.TYPE -> ShardChanges.readFrom(frame);
       case Outcome.TYPE ->
           new Outcome(
               frame.readBoolean(),

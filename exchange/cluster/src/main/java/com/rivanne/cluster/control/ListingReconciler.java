@@ -48,7 +48,20 @@ public final class ListingReconciler {
     additions = latest;
     listingsByShard.put(listing.shard(), listing);
     int firmCount = Math.max(config.firmCount(), listing.firmCount());
-    config = additions.extendConfig(config.withReferenceData(initialInstruments, firmCount));
+    config =
+        config.withReferenceData(listInstruments(), Math.max(firmCount, additions.firmCount()));
+  }
+
+  /** The additions have the tick sizes with which they were added. */
+  private List<InstrumentConfig> listInstruments() {
+    List<InstrumentConfig> instruments = additions.extendInstruments(initialInstruments);
+    listingsByShard.values().stream()
+        .flatMap(listing -> listing.openInstruments().stream())
+        .filter(
+            open ->
+                open.id() < instruments.size() && open.isSameInstrument(instruments.get(open.id())))
+        .forEach(open -> instruments.set(open.id(), open));
+    return instruments;
   }
 
   private void reconcileInitialInstruments(ShardListing listing, List<InstrumentConfig> added) {

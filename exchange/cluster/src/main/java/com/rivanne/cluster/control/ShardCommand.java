@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ShardCommand
     permits AuctionCommand,
         BustTrade,
+        ChangeCommand,
         ShardCommand.SetHalted,
         ShardCommand.SetFirmControl,
         ShardCommand.SetCreditLimits,
@@ -35,6 +36,9 @@ public sealed interface ShardCommand
     try {
       return switch (type) {
         case BustTrade.TYPE -> BustTrade.readFrom(reader);
+        case ChangeCommand.SubmitChange.TYPE -> ChangeCommand.SubmitChange.readFrom(reader);
+        case ChangeCommand.WithdrawChange.TYPE -> ChangeCommand.WithdrawChange.readFrom(reader);
+        case ChangeCommand.BookSplit.TYPE -> ChangeCommand.BookSplit.readFrom(reader);
         case SetHalted.TYPE ->
             new SetHalted(ListCodec.readList(reader, ByteReader::readVarInt), reader.readBoolean());
         case SetFirmControl.TYPE ->

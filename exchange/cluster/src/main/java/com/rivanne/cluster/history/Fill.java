@@ -5,8 +5,8 @@ import com.rivanne.protocol.Side;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable holder of one trade with both of its sides, or of its {@link #getBust bust}. Only
- * operators see it. Not thread-safe.
+ * A reusable holder of one trade with both of its sides, of its {@link #getBust bust}, or of a
+ * {@link #getTransfer transfer}. Only operators see it. Not thread-safe.
  */
 public final class Fill {
   private final int[] firmBySide = new int[2];
@@ -20,6 +20,7 @@ public final class Fill {
   private long quantity;
   private @Nullable Side aggressorSide = Side.BUY;
   private @Nullable Bust bust;
+  private @Nullable SplitTransfer transfer;
 
   /** Returns the number of the fill within its shard, from 1. */
   public long getFillNumber() {
@@ -77,6 +78,7 @@ public final class Fill {
     this.instrumentId = instrumentId;
     this.fillSequence = fillSequence;
     bust = null;
+    transfer = null;
   }
 
   public void setTrade(long price, long quantity, @Nullable Side aggressorSide) {
@@ -113,5 +115,20 @@ public final class Fill {
       setParty(side, party.firm(), ClientOrderId.of(party.clientOrderId()));
     }
     bust = value;
+  }
+
+  /** Returns null unless this moves shares for a split, with no sequence, price or order IDs. */
+  public @Nullable SplitTransfer getTransfer() {
+    return transfer;
+  }
+
+  public void setTransfer(SplitTransfer value) {
+    setPosition(value.fillNumber(), value.epoch(), value.instrumentId(), 0);
+    setTimeUs(value.timeUs());
+    setTrade(0, value.getQuantity(), null);
+    for (Side side : Side.values()) {
+      setParty(side, value.getFirm(side), new ClientOrderId());
+    }
+    transfer = value;
   }
 }

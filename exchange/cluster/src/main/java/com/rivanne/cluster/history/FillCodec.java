@@ -14,6 +14,8 @@ public final class FillCodec {
   private static final long NO_AGGRESSOR = 0;
   // Precedes a Bust. The row of a trade starts with the rise of the fill number.
   private static final long BUST_MARKER = 0;
+  // Follows that marker before a SplitTransfer. A Bust starts with its report sequence.
+  private static final int TRANSFER_MARKER = 0;
 
   private final boolean includeClientOrderIds;
   private final ClientOrderId clientOrderId = new ClientOrderId();
@@ -30,6 +32,13 @@ public final class FillCodec {
     if (bust != null) {
       rows.writeVarLong(BUST_MARKER);
       bust.writeTo(rows);
+      return;
+    }
+    SplitTransfer transfer = fill.getTransfer();
+    if (transfer != null) {
+      rows.writeVarLong(BUST_MARKER);
+      rows.writeByte(TRANSFER_MARKER);
+      transfer.writeTo(rows);
       return;
     }
     rows.writeVarLong(fill.getFillNumber() - fillNumber);
@@ -53,7 +62,7 @@ public final class FillCodec {
   public void readFill(ByteReader rows, Fill fill) {
     long numberChange = rows.readVarLong();
     if (numberChange == BUST_MARKER) {
-      fill.setBust(Bust.readFrom(rows));
+      readAdjustment(rows, fill);
       return;
     }
     fillNumber += numberChange;
@@ -70,6 +79,16 @@ public final class FillCodec {
     }
     readParty(rows, fill, Side.BUY);
     readParty(rows, fill, Side.SELL);
+  }
+
+  private static void readAdjustment(ByteReader rows, Fill fill) {
+    int offset = rows.getPosition();
+    if (rows.readByte() == TRANSFER_MARKER) {
+      fill.setTransfer(SplitTransfer.readFrom(rows));
+    } else {
+      rows.setPosition(offset);
+      fill.setBust(Bust.readFrom(rows));
+    }
   }
 
   private void writeParty(ByteWriter rows, Fill fill, Side side) {

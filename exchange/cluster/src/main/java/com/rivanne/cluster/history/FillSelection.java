@@ -5,7 +5,7 @@ package com.rivanne.cluster.history;
  *
  * @param instrumentId the only instrument, or {@link #ANY}
  * @param firm a firm that must be on either side, or {@link #ANY}
- * @param bustsOnly whether to omit the trades. Their busts are always included.
+ * @param bustsOnly whether to omit the trades and the splits' transfers. Busts are always included.
  */
 public record FillSelection(
     int instrumentId, int firm, boolean includeClientOrderIds, boolean bustsOnly) {

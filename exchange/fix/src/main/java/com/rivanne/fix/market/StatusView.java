@@ -78,7 +78,7 @@ final class StatusView implements MarketView {
     return switch (book.getState().phase()) {
       case TRADING -> open == null ? Prices.NONE : Prices.toUnits(open);
       case CLOSED -> close == null ? Prices.NONE : close.price();
-      case HALTED, AUCTION -> Prices.NONE;
+      case HALTED, AUCTION, DELISTED -> Prices.NONE;
     };
   }
 
@@ -111,7 +111,7 @@ final class StatusView implements MarketView {
     return switch (phase) {
       case TRADING -> SecurityTradingStatus.READY_TO_TRADE;
       case HALTED -> SecurityTradingStatus.TRADING_HALT;
-      case CLOSED -> SecurityTradingStatus.NOT_AVAILABLE_FOR_TRADING;
+      case CLOSED, DELISTED -> SecurityTradingStatus.NOT_AVAILABLE_FOR_TRADING;
       case AUCTION -> SecurityTradingStatus.PRE_OPEN;
     };
   }

@@ -158,7 +158,8 @@ public final class Answers {
         OrdRejReason.FIELD,
         switch (reason) {
           case UNKNOWN_INSTRUMENT -> OrdRejReason.UNKNOWN_SYMBOL;
-          case INSTRUMENT_HALTED, MARKET_CLOSED -> OrdRejReason.EXCHANGE_CLOSED;
+          case INSTRUMENT_HALTED, MARKET_CLOSED, INSTRUMENT_DELISTED ->
+              OrdRejReason.EXCHANGE_CLOSED;
           case NOTIONAL_TOO_LARGE,
               BOOK_FULL,
               PRICE_BAND,

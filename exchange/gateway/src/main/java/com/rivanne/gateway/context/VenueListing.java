@@ -6,7 +6,9 @@ import com.rivanne.cluster.control.ListingReconciler;
 import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.ReferenceData;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The firms and instruments, as the shards' leaders announce them. Loop-owned. */
@@ -14,17 +16,18 @@ public final class VenueListing {
   private final Consumer<ShardListing> publisher;
   private final ListingReconciler reconciler;
 
+  private final Map<Integer, Long> tenuresByShard = new HashMap<>();
   private ClusterConfig config;
   private ReferenceData referenceData;
-  private Listener listener = (_, _) -> {};
+  private Listener listener = (_, _, _) -> {};
   private Runnable dayListener = () -> {};
   private volatile int tradingDay = 1;
   private boolean confirmed;
 
-  /** Learns of a change, with the counts from before it. */
+  /** Learns of added firms and instruments, and of new tick sizes. */
   @FunctionalInterface
   public interface Listener {
-    void onGrowth(int previousFirmCount, int previousInstrumentCount);
+    void onChange(int previousFirmCount, List<Instrument> changed, boolean hasNewTick);
   }
 
   public VenueListing(ClusterConfig config, Consumer<ShardListing> publisher) {
@@ -75,7 +78,11 @@ public final class VenueListing {
    * Returns whether the listing has corrected an instrument that clients may have been told. A
    * {@link ListingException} ends the process, before any request reaches that shard.
    */
-  public boolean addListing(ShardListing listing) {
+  public boolean addListing(ShardListing listing, long tenure) {
+    // A deposed leader may have earlier tick sizes, and has no addition that its successor lacks.
+    if (tenure < tenuresByShard.merge(listing.shard(), tenure, Math::max)) {
+      return false;
+    }
     ClusterConfig previous = config;
     reconciler.addListing(listing);
     config = reconciler.getConfig();
@@ -83,13 +90,18 @@ public final class VenueListing {
     if (config.equals(previous)) {
       return false;
     }
+    ReferenceData known = referenceData;
     referenceData = createReferenceData(config);
-    boolean isCorrection =
-        Collections.indexOfSubList(config.instruments(), previous.instruments()) != 0;
-    if (!isCorrection) {
-      listener.onGrowth(previous.firmCount(), previous.instruments().size());
+    if (!referenceData.isExtensionOf(known)) {
+      return true;
     }
-    return isCorrection;
+    List<Instrument> changed =
+        referenceData.getInstruments().stream()
+            .filter(listed -> !listed.equals(known.findInstrument(listed.symbol())))
+            .toList();
+    boolean hasNewTick = !changed.isEmpty() && known.hasInstrument(changed.getFirst().id());
+    listener.onChange(previous.firmCount(), changed, hasNewTick);
+    return false;
   }
 
   private static ReferenceData createReferenceData(ClusterConfig cluster) {

@@ -14,12 +14,14 @@ import com.rivanne.gateway.session.SessionTransfer;
 import com.rivanne.gateway.session.Subscription;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.GatewayList;
+import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReferenceRejection;
+import com.rivanne.protocol.wire.EarlierSchemas;
 import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
@@ -69,7 +71,7 @@ public final class SessionProtocol {
     this.router = router;
     permits = new OrderPermits(context.throttle(), context.loop());
     references = new ReferenceChecker(context, router.getQueries());
-    context.listing().setListener(this::announceGrowth);
+    context.listing().setListener(this::announceListing);
     context.listing().setDayListener(this::announceTradingDay);
   }
 
@@ -111,25 +113,28 @@ public final class SessionProtocol {
   }
 
   private void announceTradingDay() {
-    int instrumentCount = context.referenceData().getInstruments().size();
     for (Session session : registry.getSessions()) {
-      session.sendLogonUpdate(describeVenue(session.getPermittedFirms()), instrumentCount);
+      session.sendLogonUpdate(describeVenue(session.getPermittedFirms()), List.of());
     }
   }
 
-  private void announceGrowth(int previousFirmCount, int previousInstrumentCount) {
-    int addedCount = context.referenceData().getInstruments().size() - previousInstrumentCount;
+  private void announceListing(
+      int previousFirmCount, List<Instrument> changed, boolean hasNewTick) {
     long announcedCount = 0;
     for (Session session : registry.getSessions()) {
       LogonAccepted update = describeVenue(session.getPermittedFirms());
       FirmSet firms = update.permittedFirms();
-      announcedCount += addedCount;
-      if (announcedCount > MAX_ANNOUNCED_INSTRUMENTS) {
+      announcedCount += changed.size();
+      boolean lacksTickUpdates = EarlierSchemas.needsConversion(session.getLogon().schemaVersion());
+      if (announcedCount > MAX_ANNOUNCED_INSTRUMENTS || (hasNewTick && lacksTickUpdates)) {
         session.closeWithError(
             SessionError.Code.UNAVAILABLE,
-            "log on again to get " + addedCount + " new instruments");
-      } else if (addedCount > 0 || !firms.equals(firms.limitTo(previousFirmCount))) {
-        session.sendLogonUpdate(update, previousInstrumentCount);
+            "log on again to get "
+                + changed.size()
+                + (hasNewTick ? " changed" : " new")
+                + " instruments");
+      } else if (!changed.isEmpty() || !firms.equals(firms.limitTo(previousFirmCount))) {
+        session.sendLogonUpdate(update, changed);
       }
     }
   }

@@ -268,7 +268,7 @@ public final class ShardRouter implements MatchingLink.Listener {
   private void applyControls(ControlsNotice notice) {
     var _ = getShard(notice.shard());
     int previousFirmCount = listing.getFirmCount();
-    if (listing.addListing(notice.listing())) {
+    if (listing.addListing(notice.listing(), notice.tenure())) {
       for (Session session : registry.getSessions()) {
         session.closeWithError(
             SessionError.Code.UNAVAILABLE, "log on again to get the corrected instruments");

@@ -7,6 +7,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.GatewayList;
+import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.protocol.wire.EarlierSchemas;
@@ -26,6 +27,7 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.NodeEvent;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -369,8 +371,8 @@ public final class Session {
     drainListener = listener;
   }
 
-  public void sendLogonUpdate(LogonAccepted accepted, int knownInstrumentCount) {
-    encoder.writeLogonUpdate(beginFrame(), accepted, knownInstrumentCount);
+  public void sendLogonUpdate(LogonAccepted accepted, List<Instrument> instruments) {
+    encoder.writeLogonUpdate(beginFrame(), accepted, instruments);
     connection.endFrame();
   }
 

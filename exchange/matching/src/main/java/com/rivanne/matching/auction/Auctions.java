@@ -181,7 +181,10 @@ public final class Auctions {
   }
 
   private void visitMarkets(List<Integer> instrumentIds, Consumer<Market> visitor) {
-    instrumentIds.stream().map(findMarket::apply).filter(Objects::nonNull).forEach(visitor);
+    instrumentIds.stream()
+        .map(findMarket::apply)
+        .filter(market -> market != null && !market.isDelisted())
+        .forEach(visitor);
   }
 
   private void startAuction(Market market, StartAuctions command) {
@@ -222,7 +225,9 @@ public final class Auctions {
   private void runStep(RunScheduleStep step) {
     if (latestStep == null || step.step() > latestStep.step()) {
       latestStep = step;
-      markets.forEach(market -> applyStep(market, step));
+      markets.stream()
+          .filter(market -> !market.isDelisted())
+          .forEach(market -> applyStep(market, step));
     }
   }
 

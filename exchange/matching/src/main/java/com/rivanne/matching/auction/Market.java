@@ -30,7 +30,10 @@ public final class Market {
   private final ReferencePrices prices;
   // The shard's controls store it.
   private boolean halted;
+  // Derived from the instrument changes: a split waits for the positions.
+  private boolean adjusting;
   private boolean closed;
+  private boolean delisted;
   // Null unless the book is collecting.
   private @Nullable AuctionType auctionType;
   private long auctionCount;
@@ -55,7 +58,10 @@ public final class Market {
   }
 
   public TradingPhase getPhase() {
-    if (halted) {
+    if (delisted) {
+      return TradingPhase.DELISTED;
+    }
+    if (halted || adjusting) {
       return TradingPhase.HALTED;
     }
     if (auctionType != null) {
@@ -71,6 +77,27 @@ public final class Market {
 
   public void setHalted(boolean value) {
     halted = value;
+    updateRestriction();
+  }
+
+  /** Halts the instrument beside any halt of the operator. Returns whether the phase changed. */
+  public boolean setAdjusting(boolean value) {
+    TradingPhase earlierPhase = getPhase();
+    adjusting = value;
+    updateRestriction();
+    return getPhase() != earlierPhase;
+  }
+
+  public boolean isDelisted() {
+    return delisted;
+  }
+
+  /** The book must be empty. */
+  public void delist() {
+    delisted = true;
+    if (auctionType != null) {
+      finishAuction();
+    }
     updateRestriction();
   }
 
@@ -201,6 +228,7 @@ public final class Market {
 
   void writeTo(ByteWriter writer) {
     writer.writeBoolean(closed);
+    writer.writeBoolean(delisted);
     writer.writeVarLong(auctionCount);
     writer.writeBoolean(auctionType != null);
     if (auctionType != null) {
@@ -213,6 +241,7 @@ public final class Market {
 
   void restoreState(ByteReader reader) {
     closed = reader.readBoolean();
+    delisted = reader.readBoolean();
     auctionCount = reader.readVarLong();
     if (reader.readBoolean()) {
       auctionType = reader.readEnum(AuctionType.values());

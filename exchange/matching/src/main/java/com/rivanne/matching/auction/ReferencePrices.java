@@ -62,12 +62,36 @@ public final class ReferencePrices {
   /** Sets both references to the valid price nearest to {@code price}, unless that is absent. */
   void setReferences(long price) {
     if (price != Prices.NONE) {
-      long tickSize = book.getTickSize();
-      long tickCount = (2 * price + tickSize) / (2 * tickSize);
-      staticPrice = Math.max(1, Math.min(tickCount, Limits.MAX_PRICE / tickSize)) * tickSize;
+      staticPrice = scalePrice(price, 1, 1);
       staticFillCount = book.getFillCount();
       copyRangesToBook();
     }
+  }
+
+  public boolean hasTradedToday() {
+    return book.getFillCount() > dayStartFillCount;
+  }
+
+  /** Returns the valid price nearest to a fraction of {@code price}, with halves rounded up. */
+  public long scalePrice(long price, int numerator, int denominator) {
+    if (price == Prices.NONE) {
+      return Prices.NONE;
+    }
+    long tickSize = book.getTickSize();
+    long divisor = tickSize * denominator;
+    long tickCount = (2 * price * numerator + divisor) / (2 * divisor);
+    return Math.clamp(tickCount, 1, Limits.MAX_PRICE / tickSize) * tickSize;
+  }
+
+  /**
+   * Applies {@link #scalePrice} to every price that later trading starts from. Call before the
+   * day's first trade. The published closing price stays, as the record of its own day.
+   */
+  public void scaleReferences(int numerator, int denominator) {
+    book.setLastPrice(scalePrice(book.getLastPrice(), numerator, denominator));
+    staticPrice = scalePrice(staticPrice, numerator, denominator);
+    previousClosePrice = scalePrice(previousClosePrice, numerator, denominator);
+    copyRangesToBook();
   }
 
   @Nullable VolatilityRanges getRanges() {
@@ -157,7 +181,7 @@ public final class ReferencePrices {
       return new ClosingPrice(closingAuctionPrice, ClosingPriceSource.AUCTION);
     }
     long lastPrice = unbusted.getLastPrice(book);
-    if (book.getFillCount() > dayStartFillCount && lastPrice != Prices.NONE) {
+    if (hasTradedToday() && lastPrice != Prices.NONE) {
       return new ClosingPrice(lastPrice, ClosingPriceSource.LAST_TRADE);
     }
     return previousClosePrice == Prices.NONE

@@ -46,9 +46,9 @@ abstract class PriceLevels {
   private static final int FIRST_BITMAP = FIRST_HEADER + 2 * HEADER_WORDS;
 
   private final LevelTree[] farLevels;
-  private final long tickSize;
+  private long tickSize;
   // The inverse, modulo 2^64, of the odd factor of tickSize.
-  private final long tickInverse;
+  private long tickInverse;
   private int windowTicks;
   private long[] words;
 
@@ -73,6 +73,15 @@ abstract class PriceLevels {
       replaceWindows(GROUP_TICKS);
     }
     return isEmpty;
+  }
+
+  /** There must be no level. */
+  public final void setTickSize(long value) {
+    if (!shrinkWindowsIfEmpty()) {
+      throw new IllegalStateException("a book with orders cannot take tickSize " + value);
+    }
+    tickSize = value;
+    tickInverse = invertOdd(value >>> Long.numberOfTrailingZeros(value));
   }
 
   public final long getTickSize() {

@@ -2,6 +2,7 @@ package com.rivanne.node.control;
 
 import com.rivanne.cluster.control.AuctionCommand;
 import com.rivanne.cluster.control.BustTrade;
+import com.rivanne.cluster.control.ChangeCommand;
 import com.rivanne.cluster.control.ControlRequest;
 import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ControlResponse.Refusal;
@@ -34,13 +35,19 @@ public final class CommandProposer {
   private final long term;
   private final GatewayFence fence;
   private final BustProposer busts;
+  private final SplitBooker splits;
   private final Map<Long, PendingCommand> commandsByLogIndex = new LinkedHashMap<>();
   private final List<Requester> requestersAwaitingFence = new ArrayList<>();
 
   private record PendingCommand(Requester requester, ShardCommand command) {}
 
   public CommandProposer(
-      LongSupplier stampClock, Replica replica, ShardState state, GatewayFence fence) {
+      LongSupplier stampClock,
+      Replica replica,
+      ShardState state,
+      GatewayFence fence,
+      SplitBooker splits) {
+    this.splits = splits;
     this.fence = fence;
     this.stampClock = stampClock;
     this.replica = replica;
@@ -51,6 +58,7 @@ public final class CommandProposer {
 
   public void onEntryApplied(long index, long entryTerm) {
     busts.onEntryApplied(index);
+    splits.onEntryApplied(index);
     PendingCommand pending = commandsByLogIndex.isEmpty() ? null : commandsByLogIndex.remove(index);
     if (pending == null) {
       return;
@@ -69,6 +77,7 @@ public final class CommandProposer {
 
   public void stop() {
     busts.stop();
+    splits.stop();
     commandsByLogIndex
         .values()
         .forEach(pending -> ControlService.sendResponse(pending.requester(), NOT_LEADER));
@@ -85,12 +94,14 @@ public final class CommandProposer {
       replica.confirmRead(
           confirmed ->
               ControlService.sendResponse(requester, confirmed ? readState(request) : NOT_LEADER));
-    } else if ((command instanceof AuctionCommand || command instanceof BustTrade)
+    } else if ((command instanceof ChangeCommand
+            || command instanceof AuctionCommand
+            || command instanceof BustTrade)
         && state.getClusterVersion() < ClusterVersions.V5) {
       ControlService.sendResponse(
           requester,
           new Refusal(
-              "auctions and busts need cluster version 5, but the shard has "
+              "auctions, busts and instrument changes need cluster version 5, but the shard has "
                   + state.getClusterVersion()));
     } else if (command instanceof BustTrade bust) {
       busts.serveCommand(requester, bust);
@@ -117,6 +128,9 @@ public final class CommandProposer {
   }
 
   private ControlResponse readState(ControlRequest request) {
+    if (request.readsChanges()) {
+      return state.getCommands().getChanges().describeChanges();
+    }
     if (request.closedDay() != 0) {
       return new ControlResponse.ClosingPrices(
           state.getAuctions().getClosingPrices().listCloses(request.closedDay()));

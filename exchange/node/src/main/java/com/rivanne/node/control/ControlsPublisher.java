@@ -15,7 +15,7 @@ public final class ControlsPublisher {
   private final CommandProcessor commands;
   private final List<Connection> connections = new ArrayList<>();
   private ControlsNotice notice;
-  private long revision;
+  private long changeCount;
 
   /** {@code proposedConfig} is what the leader proposes if the shard has no configuration. */
   public ControlsPublisher(
@@ -28,7 +28,7 @@ public final class ControlsPublisher {
               shard, proposedConfig.firmCount(), proposedConfig.instruments(), Listing.EMPTY);
     }
     notice = ControlsNotice.of(tenure, listing, commands.getControls());
-    revision = commands.getControls().revision();
+    changeCount = countChanges(commands);
   }
 
   public void addConnection(Connection connection) {
@@ -41,15 +41,19 @@ public final class ControlsPublisher {
   }
 
   public void publishChanges() {
-    ShardControls controls = commands.getControls();
-    if (controls.revision() == revision) {
+    if (countChanges(commands) == changeCount) {
       return;
     }
-    revision = controls.revision();
+    changeCount = countChanges(commands);
+    ShardControls controls = commands.getControls();
     ControlsNotice current = ControlsNotice.of(notice.tenure(), commands.getListing(), controls);
     if (!current.equals(notice)) {
       notice = current;
       connections.forEach(notice::send);
     }
+  }
+
+  private static long countChanges(CommandProcessor commands) {
+    return commands.getControls().revision() + commands.getChanges().getTickChangeCount();
   }
 }

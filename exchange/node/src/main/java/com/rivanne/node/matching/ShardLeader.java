@@ -11,6 +11,7 @@ import com.rivanne.node.control.CommandProposer;
 import com.rivanne.node.control.ControlsPublisher;
 import com.rivanne.node.control.DisconnectWatcher;
 import com.rivanne.node.control.GatewayFence;
+import com.rivanne.node.control.SplitBooker;
 import com.rivanne.node.marketdata.MarketPublisher;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.EventLoop;
@@ -74,7 +75,8 @@ final class ShardLeader {
     this.fence =
         new GatewayFence(
             loop, shard, state.getRevocations().getTokenIds(), pipeline::captureBacklog);
-    this.commands = new CommandProposer(context::getStampTimeUs, replica, state, fence);
+    var splits = new SplitBooker(loop, context.cluster(), context::getStampTimeUs, replica, state);
+    this.commands = new CommandProposer(context::getStampTimeUs, replica, state, fence, splits);
     this.controlsPublisher = new ControlsPublisher(shard, tenure, state.getCommands(), shardConfig);
     this.disconnects =
         new DisconnectWatcher(

@@ -8,6 +8,7 @@ import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.ControlResponse.Refusal;
 import com.rivanne.cluster.control.ControlResponse.RejectionPage;
+import com.rivanne.cluster.control.ShardChanges;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.operator.GroupCaller;
@@ -57,6 +58,11 @@ public final class ControlClient {
   /** Returns a page that reflects every command that was completed before this call. */
   CompletableFuture<RejectionPage> readRejections(int firstIndex) {
     return sendRequest(ControlRequest.createRejectionRead(shard, firstIndex), RejectionPage.class);
+  }
+
+  /** Returns a state that reflects every command that was completed before this call. */
+  CompletableFuture<ShardChanges> readChanges() {
+    return sendRequest(ControlRequest.createChangeRead(shard), ShardChanges.class);
   }
 
   /** Reads the closing prices of a day that is closed and not archived. */

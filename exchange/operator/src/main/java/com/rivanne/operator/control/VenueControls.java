@@ -74,6 +74,10 @@ public final class VenueControls {
             _ -> {});
   }
 
+  public OperatorSession getSession() {
+    return session;
+  }
+
   /** Returns the configuration with the firms and instruments of all answers so far. */
   public ClusterConfig getConfig() {
     return session.getConfig();
@@ -214,7 +218,8 @@ public final class VenueControls {
         && shard.firmCount() >= listing.firmCount()
         && listing.instruments().stream()
             .filter(instrument -> instrument.shard() == shard.shard())
-            .allMatch(new HashSet<>(shard.openInstruments())::contains);
+            .map(InstrumentConfig::id)
+            .allMatch(new HashSet<>(listIds(shard.openInstruments()))::contains);
   }
 
   private CompletableFuture<Listing> distributeListing(Listing listing) {
@@ -227,10 +232,12 @@ public final class VenueControls {
   }
 
   private CompletableFuture<Void> transferRejections(Listing listing, Collection<Outcome> shards) {
-    Set<InstrumentConfig> opened = new HashSet<>();
-    shards.forEach(shard -> opened.addAll(shard.listing().openInstruments()));
+    Set<Integer> openIds = new HashSet<>();
+    shards.forEach(shard -> openIds.addAll(listIds(shard.listing().openInstruments())));
     List<InstrumentConfig> unopened =
-        listing.instruments().stream().filter(instrument -> !opened.contains(instrument)).toList();
+        listing.instruments().stream()
+            .filter(instrument -> !openIds.contains(instrument.id()))
+            .toList();
     return new RejectionTransfer(clients, unopened).copyRejections();
   }
 
@@ -279,7 +286,8 @@ public final class VenueControls {
     Listing latest = findLatestListing(shards.stream().map(Outcome::controls).toList());
     List<InstrumentConfig> configured = session.getLocalInstruments();
     for (InstrumentConfig listed : latest.instruments()) {
-      if (listed.id() < configured.size() && !configured.get(listed.id()).equals(listed)) {
+      if (listed.id() < configured.size()
+          && !configured.get(listed.id()).isSameInstrument(listed)) {
         throw new OperatorException(
             "the instrument file has %s, but the cluster has %s; undo the edit of that file"
                 .formatted(configured.get(listed.id()), listed));

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * One firm's side of a fill, which does not name the counterparty. A trade of a firm with itself
  * has two legs.
  *
- * @param sequence the number of the fill within its instrument
+ * @param sequence the number of the fill within its instrument, or 0 for shares that a split moves
+ *     at price 0
  * @param quantity negative for the bust of the fill, which has its own epoch and time
  * @param time null for a fill from before cluster version 2
  */
@@ -47,6 +48,10 @@ public record FillLeg(
                 Timestamps.toInstant(fill.getTimeUs())));
       }
     }
+  }
+
+  public boolean isSplit() {
+    return sequence == 0;
   }
 
   public boolean isBust() {

@@ -81,6 +81,7 @@ public final class ApiServer {
                 caller, fields, loops.getEventLoops().get(loops.getCurrentLoopIndex())));
     InstrumentRoute instruments = new InstrumentRoute(peers);
     addOperation("GET", "/v1/instruments", instruments::listInstruments);
+    addOperation("GET", "/v1/instruments/changes", instruments::listChanges);
     addOperation("GET", "/v1/schedule", instruments::describeSchedule);
     addOperation("GET", "/v1/trading-day", (_, fields) -> describeTradingDay(fields));
     addOperation("GET", "/v1/history", this::describeHistory);

@@ -50,8 +50,15 @@ final class HistoryRoutes {
       long quantity,
       @Nullable String time) {}
 
+  private record SplitBody(long epoch, String instrument, long change) {}
+
   private record FillsBody(
-      int firm, List<FillBody> fills, List<FillBody> busts, String nextCursor, boolean hasMore) {}
+      int firm,
+      List<FillBody> fills,
+      List<FillBody> busts,
+      List<SplitBody> splits,
+      String nextCursor,
+      boolean hasMore) {}
 
   private record LineBody(String asset, String opening, String change, String closing) {}
 
@@ -97,8 +104,9 @@ final class HistoryRoutes {
                 WebResponse.ofJson(
                     new FillsBody(
                         firm,
-                        describeLegs(legs.stream().filter(leg -> !leg.isBust())),
+                        describeLegs(legs.stream().filter(leg -> !leg.isBust() && !leg.isSplit())),
                         describeLegs(legs.stream().filter(FillLeg::isBust)),
+                        describeSplits(legs),
                         cursors.formatCursor(pager.getPosition()),
                         pager.hasMore())));
   }
@@ -150,6 +158,13 @@ final class HistoryRoutes {
             .readSettledRange()
             .thenApply(retained -> new EpochRange(retained.firstEpoch(), EpochRange.UNBOUNDED))
             .thenCompose(defaults -> pager.seekToRange(parseRange(fields, defaults)));
+  }
+
+  private static List<SplitBody> describeSplits(List<FillLeg> legs) {
+    return legs.stream()
+        .filter(FillLeg::isSplit)
+        .map(leg -> new SplitBody(leg.epoch(), leg.instrument(), leg.getPositionChange()))
+        .toList();
   }
 
   private List<FillBody> describeLegs(Stream<FillLeg> unsorted) {

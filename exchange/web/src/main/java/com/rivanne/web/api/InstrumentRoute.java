@@ -1,10 +1,13 @@
 package com.rivanne.web.api;
 
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.ChangeRecord;
 import com.rivanne.cluster.ledger.ScheduleResponse;
 import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.cluster.schedule.TradingSchedule;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.control.ChangeClient;
+import com.rivanne.operator.control.ChangeSummary;
 import com.rivanne.operator.control.InstrumentStates;
 import com.rivanne.operator.control.MarketSummary;
 import com.rivanne.operator.control.VenueControls;
@@ -33,6 +36,7 @@ final class InstrumentRoute {
   private final OperatorSession peers;
   private final SharedResult<InstrumentStates> states;
   private final SharedResult<ScheduleResponse> schedule;
+  private final SharedResult<WebResponse> changes;
 
   private record InstrumentBody(
       String symbol,
@@ -55,6 +59,8 @@ final class InstrumentRoute {
 
   private record InstrumentsBody(List<InstrumentBody> instruments, Map<String, Long> stateCounts) {}
 
+  private record ChangesBody(List<ChangeSummary> changes) {}
+
   private record ScheduleBody(
       @Nullable String timeZone, @Nullable String phase, List<ScheduledPhase> upcoming) {}
 
@@ -63,6 +69,10 @@ final class InstrumentRoute {
     VenueControls controls = new VenueControls(peers, NODE_TIMEOUT);
     states = new SharedResult<>(() -> controls.readStates().thenApply(InstrumentStates::new));
     schedule = new SharedResult<>(new ScheduleClient(peers, NODE_TIMEOUT)::readSchedule);
+    ChangeClient changeClient = new ChangeClient(peers, NODE_TIMEOUT);
+    changes =
+        new SharedResult<>(
+            () -> changeClient.listChanges().thenApply(records -> describeChanges(records, peers)));
   }
 
   CompletableFuture<WebResponse> listInstruments(Caller caller, Fields fields) {
@@ -78,6 +88,11 @@ final class InstrumentRoute {
     return states
         .getResult()
         .thenApply(current -> WebResponse.ofJson(selectInstruments(current, search, state, limit)));
+  }
+
+  CompletableFuture<WebResponse> listChanges(Caller caller, Fields fields) {
+    fields.allowFields(List.of());
+    return changes.getResult();
   }
 
   CompletableFuture<WebResponse> describeSchedule(Caller caller, Fields fields) {
@@ -140,5 +155,12 @@ final class InstrumentRoute {
         Objects.toString(market.openingPrice(), null),
         Objects.toString(market.closingPrice(), null),
         market.closingPriceSource());
+  }
+
+  private static WebResponse describeChanges(List<ChangeRecord> records, OperatorSession peers) {
+    List<InstrumentConfig> instruments = peers.getConfig().instruments();
+    return WebResponse.ofJson(
+        new ChangesBody(
+            records.stream().map(record -> ChangeSummary.of(record, instruments)).toList()));
   }
 }

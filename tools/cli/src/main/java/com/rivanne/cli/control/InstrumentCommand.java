@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "instrument",
     description =
-        "List, add, halt, resume, open or close instruments, or set their bands and ranges.",
+        "List, add, halt, open, close or change instruments, or set their bands and ranges.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ListInstrumentsCommand.class,
@@ -22,7 +22,12 @@ import picocli.CommandLine.Mixin;
       InstrumentCommand.OpenCommand.class,
       InstrumentCommand.CloseCommand.class,
       BandCommand.class,
-      VolatilityCommand.class
+      VolatilityCommand.class,
+      ChangeCommands.TickCommand.class,
+      ChangeCommands.DelistCommand.class,
+      ChangeCommands.SplitCommand.class,
+      ChangeCommands.WithdrawCommand.class,
+      ChangeCommands.ListCommand.class
     })
 public final class InstrumentCommand {
   @Mixin ClusterOption cluster = new ClusterOption();

@@ -35,9 +35,12 @@ public final class FillsCommand extends FillStreamCommand {
             "time");
   }
 
-  /** A bust gets no row, which a reader could take for a new fill. */
+  /** A bust or a split's transfer gets no row, which a reader could take for a new fill. */
   @Override
   void printFill(Fill fill, String fillSymbol, RowWriter rows) {
+    if (fill.getTransfer() != null) {
+      return;
+    }
     if (fill.getBust() != null) {
       getErr()
           .printf(

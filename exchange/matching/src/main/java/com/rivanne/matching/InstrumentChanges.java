@@ -1,0 +1,254 @@
+package com.rivanne.matching;
+
+import com.rivanne.cluster.control.ChangeCommand;
+import com.rivanne.cluster.control.ChangeCommand.BookSplit;
+import com.rivanne.cluster.control.ChangeCommand.SubmitChange;
+import com.rivanne.cluster.control.ChangeCommand.WithdrawChange;
+import com.rivanne.cluster.control.ChangeRecord;
+import com.rivanne.cluster.control.ChangeRecord.State;
+import com.rivanne.cluster.control.InstrumentChange;
+import com.rivanne.cluster.control.InstrumentChange.Delisting;
+import com.rivanne.cluster.control.InstrumentChange.Split;
+import com.rivanne.cluster.control.InstrumentChange.TickChange;
+import com.rivanne.cluster.control.ShardChanges;
+import com.rivanne.cluster.control.ShardChanges.Condition;
+import com.rivanne.cluster.history.SplitTransfer;
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ListCodec;
+import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.auction.Market;
+import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.Side;
+import com.rivanne.settlement.ShardEpochs;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/**
+ * Changes a shard's instruments between trading days, each with an empty book and before its first
+ * trade of the day. Owned by the shard's event loop; changed only by log entries of cluster version
+ * 5 or later. See journal/decisions/trading-day/overnight-changes.md.
+ *
+ * <p>A shard has no positions. So a split halts its instrument, which makes them constant, and the
+ * leader reads them from the ledger and logs a {@link BookSplit}. That one entry moves the shares,
+ * scales the prices and ends the halt.
+ */
+public final class InstrumentChanges {
+  private final Markets markets;
+  private final ShardHistory history;
+  private final ShardEpochs epochs;
+  private final BulkCanceller canceller;
+  private final IntConsumer failureListener;
+  private final List<ChangeRecord> records = new ArrayList<>();
+  // Derived from the records.
+  private List<ChangeRecord> dueSplits = List.of();
+  // Not replicated. It tells a leader to announce the listing again.
+  private long tickChangeCount;
+
+  /** {@code failureListener} gets the ID of each instrument whose split has failed. */
+  InstrumentChanges(
+      Markets markets,
+      ShardHistory history,
+      ShardEpochs epochs,
+      BulkCanceller canceller,
+      IntConsumer failureListener) {
+    this.markets = markets;
+    this.history = history;
+    this.epochs = epochs;
+    this.canceller = canceller;
+    this.failureListener = failureListener;
+  }
+
+  /** Returns the first adjusting split of each instrument that has one. */
+  public List<ChangeRecord> getDueSplits() {
+    return dueSplits;
+  }
+
+  public long getTickChangeCount() {
+    return tickChangeCount;
+  }
+
+  public ShardChanges describeChanges() {
+    Map<Integer, Condition> conditions = new TreeMap<>();
+    markets
+        .getMarkets()
+        .forEach(open -> conditions.put(open.getInstrumentId(), getCondition(open)));
+    return new ShardChanges(
+        history.getDays().getOpenDay(),
+        markets.getConfig().firmCount(),
+        conditions,
+        List.copyOf(records));
+  }
+
+  /** Returns the number of cancelled orders, or {@link BulkCanceller#SUSPENDED}. */
+  int applyCommand(ChangeCommand command) {
+    return switch (command) {
+      case SubmitChange submission -> submitChange(submission);
+      case WithdrawChange withdrawal -> withdrawChange(withdrawal);
+      case BookSplit booking -> bookSplit(booking);
+    };
+  }
+
+  /** Starts the changes of {@code day}, whose instruments must have no orders. */
+  void startDueChanges(int day) {
+    for (int index = 0; index < records.size(); index++) {
+      ChangeRecord record = records.get(index);
+      if (record.state() == State.SCHEDULED && record.change().day() <= day) {
+        records.set(index, record.withState(startChange(record), epochs.getOpenEpoch()));
+      }
+    }
+    updateDueSplits();
+  }
+
+  /** Returns an encoder of the current state that any thread may run. */
+  Consumer<ByteWriter> captureState() {
+    List<ChangeRecord> captured = List.copyOf(records);
+    return writer -> ListCodec.writeList(writer, captured, ChangeRecord::writeTo);
+  }
+
+  void restoreState(ByteReader reader) {
+    records.addAll(ListCodec.readList(reader, ChangeRecord::readFrom));
+    updateDueSplits();
+  }
+
+  private int submitChange(SubmitChange command) {
+    ShardChanges current = describeChanges();
+    if (current.findProblem(command, Integer::toString) != null) {
+      return 0;
+    }
+    InstrumentChange change = command.change();
+    BitSet newIds = new BitSet();
+    command.instrumentIds().forEach(newIds::set);
+    current.selectRecords(change.id()).keySet().forEach(newIds::clear);
+    int cancelledCount = 0;
+    if (change.day() == current.openDay() && !newIds.isEmpty()) {
+      cancelledCount =
+          canceller.cancelOrders(
+              order -> isSelected(newIds, order), CancelCause.INSTRUMENT_CHANGED);
+    }
+    if (cancelledCount != BulkCanceller.SUSPENDED) {
+      newIds.stream().forEach(id -> records.add(new ChangeRecord(id, change, State.SCHEDULED, 0)));
+      forgetExcessRecords(current);
+      startDueChanges(current.openDay());
+    }
+    return cancelledCount;
+  }
+
+  private boolean isSelected(BitSet instrumentIds, int order) {
+    // The record of an ended order may hold any value.
+    return markets.getOrders().isLive(order)
+        && instrumentIds.get(markets.getOrders().getInstrumentId(order));
+  }
+
+  private void forgetExcessRecords(ShardChanges current) {
+    for (Iterator<ChangeRecord> oldest = records.iterator();
+        records.size() > ShardChanges.MAX_RECORD_COUNT; ) {
+      if (current.isForgettable(oldest.next())) {
+        oldest.remove();
+      }
+    }
+  }
+
+  private int withdrawChange(WithdrawChange command) {
+    var instrumentIds = Set.copyOf(command.instrumentIds());
+    records.replaceAll(
+        record ->
+            record.state() == State.SCHEDULED
+                    && record.change().id().equals(command.changeId())
+                    && instrumentIds.contains(record.instrumentId())
+                ? record.withState(State.WITHDRAWN, epochs.getOpenEpoch())
+                : record);
+    return 0;
+  }
+
+  private State startChange(ChangeRecord record) {
+    int instrumentId = record.instrumentId();
+    return switch (record.change().terms()) {
+      case TickChange(long tickSize) -> {
+        markets.setTickSize(instrumentId, tickSize);
+        tickChangeCount++;
+        scalePrices(instrumentId, 1, 1);
+        yield State.APPLIED;
+      }
+      case Delisting _ -> {
+        markets.getMarket(instrumentId).delist();
+        markets.publishState(instrumentId);
+        yield State.APPLIED;
+      }
+      case Split _ -> State.ADJUSTING;
+    };
+  }
+
+  private int bookSplit(BookSplit command) {
+    ChangeRecord booked = command.split();
+    if (!dueSplits.contains(booked) || epochs.isWindowFull()) {
+      return 0;
+    }
+    int instrumentId = booked.instrumentId();
+    Split split = (Split) booked.change().terms();
+    if (command.transfers() == null) {
+      failureListener.accept(instrumentId);
+    } else {
+      command.transfers().forEach(transfer -> recordTransfer(instrumentId, split, transfer));
+      scalePrices(instrumentId, split.oldShares(), split.newShares());
+    }
+    State result = command.transfers() == null ? State.FAILED : State.APPLIED;
+    long epoch = epochs.getOpenEpoch();
+    records.set(records.indexOf(booked), booked.withState(result, epoch));
+    // The instrument's next split starts from the positions that this epoch leaves.
+    records.replaceAll(
+        record ->
+            record.state() == State.ADJUSTING && record.instrumentId() == instrumentId
+                ? record.withState(State.ADJUSTING, epoch)
+                : record);
+    updateDueSplits();
+    return 0;
+  }
+
+  private void recordTransfer(int instrumentId, Split split, BookSplit.Transfer transfer) {
+    SplitTransfer event = history.getRecorder().appendTransfer(instrumentId, split, transfer);
+    epochs.addFill(
+        instrumentId, event.getFirm(Side.BUY), event.getFirm(Side.SELL), 0, event.getQuantity());
+  }
+
+  /** Multiplies the reference prices by a fraction, and rounds them to the tick. */
+  private void scalePrices(int instrumentId, int numerator, int denominator) {
+    var prices = markets.getMarket(instrumentId).getPrices();
+    prices.scaleReferences(numerator, denominator);
+    BandGuard band = markets.findBand(instrumentId);
+    if (band != null && band.getBand().referencePrice() != Prices.NONE) {
+      band.setReferencePrice(
+          prices.scalePrice(band.getBand().referencePrice(), numerator, denominator));
+      markets.publishState(instrumentId);
+    }
+  }
+
+  private void updateDueSplits() {
+    Map<Integer, ChangeRecord> firstByInstrument = new LinkedHashMap<>();
+    records.stream()
+        .filter(record -> record.state() == State.ADJUSTING)
+        .forEach(record -> firstByInstrument.putIfAbsent(record.instrumentId(), record));
+    dueSplits = List.copyOf(firstByInstrument.values());
+    for (Market market : markets.getMarkets()) {
+      if (market.setAdjusting(firstByInstrument.containsKey(market.getInstrumentId()))) {
+        markets.publishState(market.getInstrumentId());
+      }
+    }
+  }
+
+  private static Condition getCondition(Market market) {
+    if (market.isDelisted()) {
+      return Condition.DELISTED;
+    }
+    return market.getPrices().hasTradedToday() ? Condition.TRADED_TODAY : Condition.UNTRADED_TODAY;
+  }
+}

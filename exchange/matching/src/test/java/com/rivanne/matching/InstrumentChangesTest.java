@@ -1,0 +1,227 @@
+package com.rivanne.matching;
+
+import static com.rivanne.matching.Requests.createBuy;
+import static com.rivanne.matching.Requests.createSell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
+import com.rivanne.cluster.control.ChangeCommand.BookSplit;
+import com.rivanne.cluster.control.ChangeCommand.BookSplit.Transfer;
+import com.rivanne.cluster.control.ChangeCommand.SubmitChange;
+import com.rivanne.cluster.control.ChangeCommand.WithdrawChange;
+import com.rivanne.cluster.control.ChangeRecord;
+import com.rivanne.cluster.control.ChangeRecord.State;
+import com.rivanne.cluster.control.InstrumentChange;
+import com.rivanne.cluster.control.InstrumentChange.Delisting;
+import com.rivanne.cluster.control.InstrumentChange.Split;
+import com.rivanne.cluster.control.InstrumentChange.TickChange;
+import com.rivanne.cluster.control.PriceBand;
+import com.rivanne.cluster.control.ScheduleAction;
+import com.rivanne.cluster.control.ShardChanges;
+import com.rivanne.cluster.control.ShardCommand.SetBand;
+import com.rivanne.cluster.control.ShardCommand.SetHalted;
+import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.TradingPhase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class InstrumentChangesTest {
+  private static final List<Integer> IDS = List.of(0);
+  private static final Split THREE_FOR_TWO = new Split(3, 2, 5);
+  private static final List<Transfer> TRANSFERS = List.of(new Transfer(1, 2), new Transfer(2, -2));
+
+  private final TestShard shard = new TestShard();
+  private DaySchedule schedule = DaySchedule.NONE;
+  private int orderCount;
+
+  @Test
+  void shouldChangeTheTickAtTheCloseAndRoundTheReferences() {
+    addTrade(1_025);
+    shard.applyCommand(new SetBand(IDS, new PriceBand(1_024, 5_000, false)));
+    submitChange("t", 2, new TickChange(50));
+    assertThat(submitBuy(1_001)).isEqualTo(Reason.NONE);
+
+    shard.restartFromSnapshot();
+    closeDay(1);
+    shard.restartFromSnapshot();
+
+    assertThat(submitBuy(1_001)).isEqualTo(Reason.PRICE_OFF_TICK);
+    assertThat(shard.getStatus(0).referencePrice()).isEqualTo(1_050);
+    assertThat(getBandReference()).isEqualTo(1_000);
+    assertThat(listClosingPrices(1)).containsExactly(1_025L);
+    closeDay(2);
+    assertThat(listClosingPrices(2)).containsExactly(1_050L);
+    addTrade(1_100);
+  }
+
+  @Test
+  void shouldCancelOnlyTheOrdersOfAnInstrumentThatChangesOnTheOpenDay() {
+    submitBuy(7);
+    shard.submitRequest(createBuy("other", 1, 10).setInstrumentId(2));
+    shard.takeReports();
+
+    submitChange("t", 1, new TickChange(5));
+    assertThat(shard.takeReports())
+        .map(ExecutionReport::getCancelCause)
+        .containsExactly(CancelCause.INSTRUMENT_CHANGED);
+
+    submitBuy(10);
+    submitChange("t", 1, new TickChange(5));
+    assertThat(shard.getState().getOrders().getOrderCount()).isEqualTo(2);
+  }
+
+  @Test
+  void shouldChangeNoInstrumentIfOneHasTradedOrHasUsedTheId() {
+    addTrade(10);
+    shard.applyCommand(
+        new SubmitChange(List.of(2, 0), new InstrumentChange("d", 1, new Delisting())));
+    submitChange("s", 2, new Split(2, 1, TestShard.FIRM_COUNT + 1));
+    assertThat(listStates()).isEmpty();
+
+    submitChange("t", 2, new TickChange(5));
+    shard.applyCommand(
+        new SubmitChange(List.of(2, 0), new InstrumentChange("t", 2, new Delisting())));
+    assertThat(listStates()).containsExactly(State.SCHEDULED);
+  }
+
+  @Test
+  void shouldNotApplyOrReviveAWithdrawnChange() {
+    submitChange("d", 2, new Delisting());
+    shard.applyCommand(new WithdrawChange(IDS, "d"));
+    submitChange("d", 2, new Delisting());
+    closeDay(1);
+
+    assertThat(listStates()).containsExactly(State.WITHDRAWN);
+    assertThat(submitBuy(10)).isEqualTo(Reason.NONE);
+  }
+
+  @Test
+  void shouldKeepADelistedInstrumentOutOfTheSchedule() {
+    shard.applyCommand(new RunScheduleStep(1, ScheduleAction.START_OPENING_AUCTION, 0));
+    submitBuy(10);
+    submitChange("d", 1, new Delisting());
+    shard.applyCommand(new RunScheduleStep(2, ScheduleAction.START_OPENING_AUCTION, 0));
+    shard.applyCommand(new RunScheduleStep(3, ScheduleAction.START_TRADING, 0));
+    shard.applyCommand(new SetHalted(IDS, false));
+    sealEpochs(3);
+    shard.restartFromSnapshot();
+
+    assertThat(shard.getState().getAuctions().hasUnfinishedStep()).isFalse();
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.DELISTED);
+    assertThat(shard.getStatus(0).auction()).isNull();
+    assertThat(submitBuy(10)).isEqualTo(Reason.INSTRUMENT_DELISTED);
+  }
+
+  @Test
+  void shouldHaltForASplitAndBookItOnce() {
+    addTrade(1_000);
+    shard.applyCommand(new SetBand(IDS, new PriceBand(0, 1_000, true)));
+    submitChange("s", 2, THREE_FOR_TWO);
+    closeDay(1);
+    shard.restartFromSnapshot();
+    shard.applyCommand(new SetHalted(IDS, false));
+    assertThat(submitBuy(1_000)).isEqualTo(Reason.INSTRUMENT_HALTED);
+
+    var booking = new BookSplit(getDueSplit(), TRANSFERS);
+    shard.applyCommand(booking);
+    shard.restartFromSnapshot();
+    shard.applyCommand(booking);
+
+    assertThat(shard.getState().getEpochs().getFillCount()).isEqualTo(1 + TRANSFERS.size());
+    assertThat(shard.getStatus(0).referencePrice()).isEqualTo(667);
+    assertThat(getBandReference()).isEqualTo(667);
+    assertThat(submitBuy(1_000)).isEqualTo(Reason.PRICE_BAND);
+    addTrade(670);
+  }
+
+  @Test
+  void shouldBaseASecondSplitOnTheEpochOfTheFirst() {
+    submitChange("first", 2, THREE_FOR_TWO);
+    submitChange("second", 2, THREE_FOR_TWO);
+    closeDay(1);
+    ChangeRecord waiting = describeChanges().records().getLast();
+    sealEpochs(2);
+
+    shard.applyCommand(new BookSplit(waiting, TRANSFERS));
+    shard.applyCommand(new BookSplit(getDueSplit(), TRANSFERS));
+    shard.applyCommand(new BookSplit(waiting, TRANSFERS));
+
+    assertThat(listStates()).containsExactly(State.APPLIED, State.ADJUSTING);
+    assertThat(getDueSplit().epoch()).isEqualTo(shard.getState().getEpochs().getOpenEpoch());
+    assertThat(submitBuy(10)).isEqualTo(Reason.INSTRUMENT_HALTED);
+  }
+
+  @Test
+  void shouldLeaveThePricesAndAHaltAfterAFailedSplit() {
+    addTrade(1_000);
+    submitChange("s", 2, THREE_FOR_TWO);
+    closeDay(1);
+
+    shard.applyCommand(new BookSplit(getDueSplit(), null));
+
+    assertThat(listStates()).containsExactly(State.FAILED);
+    assertThat(shard.getStatus(0).referencePrice()).isEqualTo(1_000);
+    assertThat(submitBuy(1_000)).isEqualTo(Reason.INSTRUMENT_HALTED);
+    shard.applyCommand(new SetHalted(IDS, false));
+    assertThat(submitBuy(1_000)).isEqualTo(Reason.NONE);
+  }
+
+  private void submitChange(String id, int day, InstrumentChange.Terms terms) {
+    shard.applyCommand(new SubmitChange(IDS, new InstrumentChange(id, day, terms)));
+  }
+
+  private ShardChanges describeChanges() {
+    return shard.getState().getCommands().getChanges().describeChanges();
+  }
+
+  private List<State> listStates() {
+    return describeChanges().records().stream().map(ChangeRecord::state).toList();
+  }
+
+  private ChangeRecord getDueSplit() {
+    return shard.getState().getCommands().getChanges().getDueSplits().getFirst();
+  }
+
+  private long getBandReference() {
+    return shard
+        .getState()
+        .getCommands()
+        .describeState()
+        .bands()
+        .getFirst()
+        .band()
+        .referencePrice();
+  }
+
+  private List<Long> listClosingPrices(int day) {
+    return shard.getState().getAuctions().getClosingPrices().listCloses(day).stream()
+        .map(close -> close.close().price())
+        .toList();
+  }
+
+  private Reason submitBuy(long price) {
+    return shard.submitRequest(createBuy("b" + ++orderCount, 1, price)).reason();
+  }
+
+  private void addTrade(long price) {
+    long earlierCount = shard.getState().findBook(0).getFillCount();
+    shard.submitRequest(createSell("s" + ++orderCount, 1, price).setFirm(2));
+    submitBuy(price);
+    assertThat(shard.getState().findBook(0).getFillCount()).isEqualTo(earlierCount + 1);
+  }
+
+  private void sealEpochs(int epochCount) {
+    for (int index = 0; index < epochCount; index++) {
+      long epoch = shard.getState().getEpochs().getOpenEpoch();
+      shard.applyEntry(ShardEntries.encodeSealEpoch(epoch, epoch - 1, schedule));
+    }
+  }
+
+  private void closeDay(int day) {
+    schedule = new DaySchedule(day, shard.getState().getEpochs().getOpenEpoch(), 0);
+    sealEpochs(1);
+  }
+}

@@ -1,0 +1,109 @@
+package com.rivanne.audit;
+
+import com.rivanne.cluster.control.InstrumentChange.Split;
+import com.rivanne.cluster.history.SplitTransfer;
+import com.rivanne.cluster.ledger.NetsReader;
+import com.rivanne.operator.AsyncLoop;
+import com.rivanne.operator.read.HistorySource;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Recomputes the transfers of each split from the ledger's balances before its epoch. The transfers
+ * of different shards may arrive on different threads.
+ */
+final class SplitAudit {
+  private final HistorySource source;
+  private final AuditResults results;
+  private final NavigableMap<Long, Map<Integer, Booking>> bookingsByEpoch = new TreeMap<>();
+
+  private record Booking(Split split, Map<Integer, BigInteger> changesByFirm) {}
+
+  SplitAudit(HistorySource source, AuditResults results) {
+    this.source = source;
+    this.results = results;
+  }
+
+  synchronized void addTransfer(SplitTransfer event) {
+    bookingsByEpoch
+        .computeIfAbsent(event.epoch(), _ -> new HashMap<>())
+        .computeIfAbsent(event.instrumentId(), _ -> new Booking(event.split(), new TreeMap<>()))
+        .changesByFirm()
+        .merge(
+            event.transfer().firm(),
+            BigInteger.valueOf(event.transfer().change()),
+            BigInteger::add);
+  }
+
+  /** Checks the splits through the settled {@code lastEpoch}. Call after the last transfer. */
+  CompletableFuture<Void> checkSplits(long lastEpoch, Executor executor) {
+    var remaining = bookingsByEpoch.headMap(lastEpoch, true).entrySet().iterator();
+    return AsyncLoop.repeatStep(
+        executor,
+        () -> {
+          if (!remaining.hasNext()) {
+            return CompletableFuture.completedFuture(false);
+          }
+          var next = remaining.next();
+          return checkEpoch(next.getKey(), next.getValue(), executor).thenApply(_ -> true);
+        });
+  }
+
+  private CompletableFuture<Void> checkEpoch(
+      long epoch, Map<Integer, Booking> bookingsByInstrument, Executor executor) {
+    return source
+        .getLedger()
+        .readAllBalances(epoch - 1, executor, rows -> checkPage(epoch, bookingsByInstrument, rows))
+        .thenRun(
+            () ->
+                bookingsByInstrument.forEach(
+                    (instrumentId, booking) ->
+                        booking
+                            .changesByFirm()
+                            .forEach(
+                                (firm, change) ->
+                                    compareChange(
+                                        epoch, instrumentId, firm, change, BigInteger.ZERO))));
+  }
+
+  private void checkPage(long epoch, Map<Integer, Booking> bookingsByInstrument, byte[] page) {
+    NetsReader rows = new NetsReader().wrap(page);
+    while (rows.nextFirm()) {
+      while (rows.nextRow()) {
+        Booking booking = bookingsByInstrument.get(rows.getAsset());
+        if (booking != null && rows.getFirm() != booking.split().venueAccount()) {
+          BigInteger booked =
+              Objects.requireNonNullElse(
+                  booking.changesByFirm().remove(rows.getFirm()), BigInteger.ZERO);
+          BigInteger expected = scalePosition(rows.getChange(), booking.split());
+          compareChange(
+              epoch, rows.getAsset(), rows.getFirm(), booked, expected.subtract(rows.getChange()));
+        }
+      }
+    }
+  }
+
+  private static BigInteger scalePosition(BigInteger position, Split split) {
+    return new BigDecimal(position)
+        .multiply(BigDecimal.valueOf(split.newShares()))
+        .divide(BigDecimal.valueOf(split.oldShares()), 0, RoundingMode.DOWN)
+        .toBigInteger();
+  }
+
+  private void compareChange(
+      long epoch, int instrumentId, int firm, BigInteger booked, BigInteger expected) {
+    if (!booked.equals(expected)) {
+      results.addDifference(
+          "epoch %d, firm %d, %s: the split moves %s shares, but the position gives %s"
+              .formatted(epoch, firm, source.getAssetName(instrumentId), booked, expected));
+    }
+  }
+}
