@@ -10,7 +10,6 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import java.util.function.Supplier;
 
 /**
  * Decides exactly whether a shard's applied state has seen a client order ID, without blocking its
@@ -61,7 +60,7 @@ final class DuplicateDetector {
     this.unusedIds =
         new UnusedIdFilter(
             this::getHasher,
-            () -> keys.getRisingIds().getHighestIds().captureCopy(),
+            keys::captureHighestIds,
             8 * config.getCachedSequenceCount());
     this.endedIds =
         new EndedIdCache(
@@ -102,9 +101,8 @@ final class DuplicateDetector {
     return instrumentIdBounds;
   }
 
-  /** Copies each counter's highest ID. Any thread may call the result once. */
-  Supplier<FirmIdTable> captureHighestIds() {
-    return keys.getRisingIds().getHighestIds().captureCopy();
+  HistoryKeys getKeys() {
+    return keys;
   }
 
   RecentResults getRecentResults() {

@@ -2,6 +2,9 @@ package com.rivanne.history;
 
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers the keys that events mention, and adds them to {@link RisingIds} and the {@link KeyIndex}
@@ -11,28 +14,54 @@ import com.rivanne.protocol.ClientOrderId;
  *
  * <p>The buffer holds 8,192 keys. It is flushed when it is full, at the end of a span, and before
  * any lookup or snapshot.
+ *
+ * <p>A hot leader lets another thread do most of a flush: see {@link #lendBuffer}. An accessor then
+ * waits for that thread, or does the work itself if the thread has not started.
  */
 final class HistoryKeys {
-  // The rows and texts of a group stay in the L1 cache.
-  private static final int GROUP_WORDS = 128 * KeyRecords.RECORD_WORDS;
+  // A buffer that is lent must hold the keys of several drafts.
+  private static final int LENT_CAPACITY_FACTOR = 4;
 
   private final EventLog log;
   private final KeyIndex index;
   private final RisingIds risingIds;
-  private final KeyRecords records;
-  private final int[] blockStartOffsets = new int[Span.MAX_BLOCK_COUNT];
-  private int blockStartCount;
+  private final int capacity;
+  private KeyBatch batch;
+  // Those of the batch, which saves each request a load.
+  private KeyRecords records;
   // False while no block has started since the last check that found no backlog.
   private boolean backlogCheckDue = true;
 
-  // The records of one group that need an index entry.
-  private final int[] indexedOffsets = new int[GROUP_WORDS / KeyRecords.RECORD_WORDS];
+  // From lendBuffer until the buffer overflows, the batch that was last lent.
+  private @Nullable KeyBatch lentBatch;
+  // Set while another thread may own lentBatch and risingIds.
+  private @Nullable LentFlush lentFlush;
+  private boolean flushDeferred;
+
+  /** The first step of a flush, which the first of its callers runs while the others wait. */
+  private static final class LentFlush implements Runnable {
+    private @Nullable Runnable update;
+
+    LentFlush(Runnable update) {
+      this.update = update;
+    }
+
+    @Override
+    public synchronized void run() {
+      if (update != null) {
+        update.run();
+        update = null;
+      }
+    }
+  }
 
   HistoryKeys(EventLog log, KeyIndex index, RisingIds risingIds, int capacity) {
     this.log = log;
     this.index = index;
     this.risingIds = risingIds;
-    records = new KeyRecords(capacity);
+    this.capacity = capacity;
+    batch = new KeyBatch(capacity);
+    records = batch.records;
   }
 
   /** Returns the index, which lacks the keys that are added after this call. */
@@ -45,6 +74,36 @@ final class HistoryKeys {
   RisingIds getRisingIds() {
     flushIfAny();
     return risingIds;
+  }
+
+  /** Copies each counter's highest ID, with no key deferred. Any thread may call the result once. */
+  Supplier<FirmIdTable> captureHighestIds() {
+    flushBuffer();
+    return risingIds.getHighestIds().captureCopy();
+  }
+
+  /**
+   * Returns a task that flushes the buffered keys, which any thread may run at any time, or none.
+   * Nothing that an accessor has returned may be used afterwards.
+   */
+  Runnable lendBuffer() {
+    finishLentFlush();
+    KeyBatch lent = batch;
+    boolean hasSpare = lentBatch != null && lentBatch.getCapacity() > capacity;
+    setBatch(hasSpare ? Objects.requireNonNull(lentBatch) : new KeyBatch(LENT_CAPACITY_FACTOR * capacity));
+    lent.finishBatch(log.getOpenBlockNumber());
+    KeyHasher hasher = getHasher();
+    lentBatch = lent;
+    lentFlush = new LentFlush(() -> lent.updateRisingIds(risingIds, hasher));
+    return lentFlush;
+  }
+
+  /**
+   * While {@code deferred}, the accessors may lack the keys since the last {@link #lendBuffer}. That
+   * suffices to look up an ID that is not among those.
+   */
+  void setFlushDeferred(boolean deferred) {
+    flushDeferred = deferred;
   }
 
   KeyHasher getHasher() {
@@ -97,14 +156,15 @@ final class HistoryKeys {
   void onBlockStart(boolean startsDay) {
     long block = log.getOpenBlockNumber();
     backlogCheckDue = true;
-    if (startsDay || risingIds.startsSpan(block) || blockStartCount == blockStartOffsets.length) {
-      flushRecords(block - 1);
-      risingIds.onBlockStart(block);
-      if (!startsDay) {
-        rotateFullTable(block);
+    if (startsDay) {
+      flushThrough(block - 1);
+      if (risingIds.startsSpan(block)) {
+        risingIds.storeSpan(risingIds.completeSpan(block));
       }
-    } else {
-      blockStartOffsets[blockStartCount++] = records.getEndOffset();
+    } else if (!batch.startBlock()) {
+      flushOverflow();
+    } else if (lentBatch == null && risingIds.startsSpan(block)) {
+      flushBuffer();
     }
   }
 
@@ -115,55 +175,62 @@ final class HistoryKeys {
 
   private void flushIfFull() {
     if (records.isFull()) {
-      flushRecords(log.getOpenBlockNumber());
+      flushOverflow();
     }
   }
 
   void flushIfAny() {
-    if (records.getEndOffset() + blockStartCount > 0) {
-      flushRecords(log.getOpenBlockNumber());
+    if (flushDeferred) {
+      finishLentFlush();
+    } else if (lentFlush != null || !batch.isEmpty()) {
+      flushBuffer();
+    }
+  }
+
+  private void flushBuffer() {
+    flushThrough(log.getOpenBlockNumber());
+  }
+
+  /** A large buffer overflows only if it is no longer lent. */
+  private void flushOverflow() {
+    flushBuffer();
+    if (lentBatch != null) {
+      lentBatch = null;
+      setBatch(new KeyBatch(capacity));
     }
   }
 
   /** Empties the buffer, whose last record is of {@code lastBlock}. */
-  private void flushRecords(long lastBlock) {
-    long block = lastBlock - blockStartCount;
-    int offset = 0;
-    for (int start = 0; start < blockStartCount; start++) {
-      flushBlock(offset, blockStartOffsets[start], block);
-      offset = blockStartOffsets[start];
-      rotateFullTable(++block);
-    }
-    flushBlock(offset, records.getEndOffset(), block);
-    records.clear();
-    blockStartCount = 0;
+  private void flushThrough(long lastBlock) {
+    finishLentFlush();
+    batch.finishBatch(lastBlock);
+    batch.updateRisingIds(risingIds, getHasher());
+    storeBatch(batch);
   }
 
-  private void flushBlock(int firstOffset, int endOffset, long block) {
-    for (int offset = firstOffset; offset < endOffset; offset += GROUP_WORDS) {
-      int groupEndOffset = Math.min(endOffset, offset + GROUP_WORDS);
-      risingIds.getHighestIds().preloadRecords(records, offset, groupEndOffset);
-      addIndexEntries(
-          risingIds.addOwnIds(records, offset, groupEndOffset, block, indexedOffsets), block);
+  private void finishLentFlush() {
+    if (lentFlush != null) {
+      lentFlush.run();
+      lentFlush = null;
+      storeBatch(Objects.requireNonNull(lentBatch));
     }
   }
 
-  private void addIndexEntries(int count, long block) {
-    KeyHasher hasher = getHasher();
-    long[] words = records.words;
-    for (int position = 0; position < count; position++) {
-      long scope = words[indexedOffsets[position]];
-      long value = words[indexedOffsets[position] + 1];
-      index.addEntry(
-          value > 0
-              ? hasher.hashNumericKey(scope, value)
-              : hasher.hashTextKey(
-                  scope,
-                  records.texts,
-                  KeyRecords.getTextOffset(value),
-                  KeyRecords.getTextWordCount(value)),
-          block);
+  private void storeBatch(KeyBatch updated) {
+    updated.addIndexEntries(updated.getFirstBlock(), index);
+    for (long block = updated.getFirstBlock() + 1; block <= updated.getLastBlock(); block++) {
+      if (risingIds.startsSpan(block)) {
+        risingIds.storeSpan(updated.removeSpan());
+      }
+      rotateFullTable(block);
+      updated.addIndexEntries(block, index);
     }
+    updated.clear();
+  }
+
+  private void setBatch(KeyBatch newBatch) {
+    batch = newBatch;
+    records = newBatch.records;
   }
 
   private void rotateFullTable(long nextBlock) {

@@ -142,6 +142,7 @@ public final class KeyScreener {
             ? uses.ownCarrier
             : number;
     if (!request.hasOriginalId()) {
+      uses.originalUser = NO_REQUEST;
       screened.addLookup(number, recordOffset, uses);
       addRequest(request, ownHash, ownCarrier);
       return;
@@ -150,14 +151,15 @@ public final class KeyScreener {
     long originalHash = originalHashes[originalIndex++];
     long carrier = inFlightKeys.getCarrier(originalHash);
     bounds.raiseBound(request.getFirm(), originalId);
-    if (rising
+    boolean referable = uses.ownUser == NO_REQUEST
         && isRetained(carrier)
         && number - carrier <= maxDistance
         && dayEnds.isOfOpenDay(request)
-        && latestRequests.hasOwnKey(carrier, request, originalId)) {
+        && latestRequests.hasOwnKey(carrier, request, originalId);
+    if (rising && referable) {
       screened.addReference(number, carrier);
     } else {
-      uses.originalUser = inFlightKeys.getUser(originalHash);
+      uses.originalUser = referable ? KeyUses.REFERABLE : inFlightKeys.getUser(originalHash);
       uses.originalCarrier = carrier;
       screened.addLookup(number, recordOffset, uses);
     }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each counter's highest ID, above which an ID is new without a lookup, and the location of the IDs
- * that the {@link KeyIndex} omits. Owned by the shard's event loop.
+ * that the {@link KeyIndex} omits. Owned by the shard's event loop, unless {@link HistoryKeys} has
+ * lent it to another thread for {@link #addOwnIds} and {@link #completeSpan}.
  *
  * <p>Once enough IDs of a counter have risen in a row, the further rising ones are unindexed. They
  * are sorted by block already, so it suffices to know the counter's highest ID at the end of each
@@ -67,11 +68,9 @@ final class RisingIds {
     return enabled && block % spans.getBlocksPerSpan() == 0;
   }
 
-  /** Stores the open span if {@code block}, which has just been opened, is beyond it. */
-  void onBlockStart(long block) {
-    if (startsSpan(block)) {
-      startNextSpan();
-    }
+  /** Takes a result of {@link #completeSpan}. */
+  void storeSpan(Span span) {
+    spans.appendSpan(span);
   }
 
   FirmIdTable getHighestIds() {
@@ -317,7 +316,8 @@ final class RisingIds {
     return counters;
   }
 
-  private void startNextSpan() {
+  /** Ends the open span before {@code nextBlock}. No search may precede {@link #storeSpan}. */
+  Span completeSpan(long nextBlock) {
     int[] counters = takeSpanCounters();
     highestIds.preloadCounters(counters, counters.length);
     for (int counter : counters) {
@@ -329,7 +329,8 @@ final class RisingIds {
       span.addCounter(counter, highestIds.getId(counter), word >>> BLOCKS_SHIFT);
       highestIds.setWord(counter, word & UNINDEXED);
     }
-    spans.appendSpan(span.build(spanFirstBlock));
-    spanFirstBlock = log.getOpenBlockNumber();
+    Span completed = span.build(spanFirstBlock);
+    spanFirstBlock = nextBlock;
+    return completed;
   }
 }

@@ -26,6 +26,7 @@ public final class ScreenedRequests {
 
   private final KeyUses readUses = new KeyUses();
   private long precedingCount;
+  private long releasedCount;
   private long[] lookups = new long[16 * LOOKUP_WORDS];
   private int lookupEndOffset;
   private int lookupReadOffset;
@@ -35,6 +36,9 @@ public final class ScreenedRequests {
 
   /** What {@link InFlightKeys} had for the keys of a request just before that was added. */
   static final class KeyUses {
+    /** The original user of a request with no own user, which names a carrier that is recent. */
+    static final long REFERABLE = -1;
+
     long ownUser;
     long ownCarrier;
     long originalUser;
@@ -59,10 +63,10 @@ public final class ScreenedRequests {
    * one of them waits for a search.
    */
   public boolean resolveLookups(VerdictWriter verdicts, OrderRequest[] requests, int lookupCount) {
-    verdicts.startLookups(requests, lookupCount);
+    verdicts.startLookups(requests, lookupCount, releasedCount);
     for (int index = 0; index < lookupCount; index++) {
       addVerdicts(verdicts, (int) lookups[lookupReadOffset + POSITION]);
-      if (!verdicts.addLookup(index, requests[index], readUses(0))) {
+      if (!verdicts.addLookup(index, requests[index], readUses(0), releasedCount)) {
         return false;
       }
       lookupReadOffset += LOOKUP_WORDS;
@@ -73,7 +77,7 @@ public final class ScreenedRequests {
   /** Queues the searches that the lookups from {@code firstIndex} on will probably need. */
   public void prefetchLookups(
       VerdictWriter verdicts, OrderRequest[] requests, int firstIndex, int lookupCount) {
-    verdicts.startLookups(requests, lookupCount);
+    verdicts.startLookups(requests, lookupCount, releasedCount);
     for (int index = 0; index < lookupCount; index++) {
       verdicts.prefetchLookup(index, requests[index], readUses(firstIndex + index));
     }
@@ -90,8 +94,12 @@ public final class ScreenedRequests {
     verdicts.addDefaults(precedingCount + endPosition);
   }
 
-  /** Makes the first request follow {@code newPrecedingCount} others. */
-  void clear(long newPrecedingCount) {
+  /**
+   * Makes the first request follow {@code newPrecedingCount} others, of which {@link InFlightKeys}
+   * has released {@code newReleasedCount}.
+   */
+  void clear(long newPrecedingCount, long newReleasedCount) {
+    releasedCount = newReleasedCount;
     precedingCount = newPrecedingCount;
     lookupEndOffset = 0;
     lookupReadOffset = 0;

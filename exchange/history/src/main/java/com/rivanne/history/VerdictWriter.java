@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VerdictWriter {
   private final DuplicateDetector duplicates;
+  private final HistoryKeys keys;
   private final LookupPreloader preloader;
   private final HistoryDays days;
   private final Predicate<OrderRequest> originalLive;
@@ -68,6 +69,8 @@ public final class VerdictWriter {
   private boolean screening;
   // The number of the last request that the screener got. Those after addedCount have no verdict.
   private long screenedCount;
+  // The value of appliedCount when the keys were last lent for a flush, or -1.
+  private long flushedCount = -1;
 
   // Of the open entry.
   private final ByteWriter verdicts = new ByteWriter();
@@ -81,6 +84,7 @@ public final class VerdictWriter {
       Predicate<OrderRequest> originalLive) {
     this.originalLive = originalLive;
     this.duplicates = duplicates;
+    keys = duplicates.getKeys();
     this.preloader = preloader;
     this.days = days;
     hasher = duplicates.getHasher();
@@ -221,7 +225,7 @@ public final class VerdictWriter {
       unboundedCount = addedCount;
     }
     if (screener != null && unboundedCount >= 0 && appliedCount >= unboundedCount) {
-      screener.setAppliedIds(duplicates.captureHighestIds());
+      screener.setAppliedIds(keys.captureHighestIds());
       unboundedCount = -1;
     }
     checkDays();
@@ -243,7 +247,7 @@ public final class VerdictWriter {
     KeyScreener started = Objects.requireNonNull(screener);
     releaseRequests();
     latestRequests.reserveRequests(requestCount);
-    screened.clear(getKeyedCount());
+    screened.clear(getKeyedCount(), inFlightKeys.getReleasedCount());
     started.startRequests(screened, hasher, dayEnds);
     screenedCount = getKeyedCount() + requestCount;
     screening = true;
@@ -259,21 +263,32 @@ public final class VerdictWriter {
     duplicates.onAdmission();
   }
 
-  /** As {@link #startWindow}, for screened requests that need a lookup. */
-  void startLookups(OrderRequest[] requests, int lookupCount) {
+  /** See {@link HistoryKeys#lendBuffer}. */
+  public Runnable lendKeyFlush() {
+    flushedCount = appliedCount;
+    return keys.lendBuffer();
+  }
+
+  /**
+   * As {@link #startWindow}, for screened requests that need a lookup. The screener knew no keys of
+   * the first {@code releasedCount} requests.
+   */
+  void startLookups(OrderRequest[] requests, int lookupCount, long releasedCount) {
     prepareWindow(requests);
+    // A flag only counts for a key without a known user.
+    keys.setFlushDeferred(isFlushed(releasedCount));
     preloader.listCounters(requests, lookupCount);
     preloader.findUnusedIds(requests, lookupCount, unusedFlags);
+    keys.setFlushDeferred(false);
   }
 
   /** As {@link #addRequest}, for a screened request. It only ever waits for a search. */
-  boolean addLookup(int index, OrderRequest request, KeyUses uses) {
-    verdict.setDefault();
-    if (appliedCount < outdatedCount) {
-      verdict.setUnresolved();
-    } else if (!resolveOwnId(request, uses.ownUser, uses.ownCarrier, unusedFlags[index])
-        || (needsOriginalLookup(request)
-            && !resolveOriginalId(request, uses.originalUser, uses.originalCarrier))) {
+  boolean addLookup(int index, OrderRequest request, KeyUses uses, long releasedCount) {
+    keys.setFlushDeferred(
+        isFlushed(Math.max(releasedCount, Math.max(uses.ownUser, uses.originalUser))));
+    boolean resolved = resolveLookup(request, uses, unusedFlags[index]);
+    keys.setFlushDeferred(false);
+    if (!resolved) {
       return false;
     }
     duplicates.releaseSearches(request);
@@ -376,6 +391,30 @@ public final class VerdictWriter {
       unusedFlags = new boolean[requests.length];
     }
     duplicates.onAdmission();
+  }
+
+  /** Returns whether every key that the first {@code count} requests may use has been lent. */
+  private boolean isFlushed(long count) {
+    // A request under earlier days can use an ID of which inFlightKeys does not know.
+    return Math.max(count, outdatedCount) <= flushedCount;
+  }
+
+  private boolean resolveLookup(OrderRequest request, KeyUses uses, boolean isUnused) {
+    verdict.setDefault();
+    if (appliedCount < outdatedCount) {
+      verdict.setUnresolved();
+      return true;
+    }
+    if (!resolveOwnId(request, uses.ownUser, uses.ownCarrier, isUnused)) {
+      return false;
+    }
+    if (uses.originalUser == KeyUses.REFERABLE && verdict.hasOwnUse(OwnUse.NEW)) {
+      verdict.setOriginalUse(OriginalUse.REFERENCE);
+      verdict.distance = (int) getDistance(uses.originalCarrier);
+      return true;
+    }
+    return !needsOriginalLookup(request)
+        || resolveOriginalId(request, uses.originalUser, uses.originalCarrier);
   }
 
   /** Queues the searches for the request's IDs, and returns whether it has the default verdict. */

@@ -227,6 +227,14 @@ public final class EntryBuilder {
     return entry.endBatch();
   }
 
+  /**
+   * Returns a task that moves the IDs of the applied requests into the history's tables. Any thread
+   * may run it; the shard does so itself if it needs the tables before.
+   */
+  public Runnable lendKeyFlush() {
+    return verdicts.lendKeyFlush();
+  }
+
   /** Returns a count that rises whenever all prefetched records have lost their searches. */
   public long getSearchDiscardCount() {
     return verdicts.getSearchDiscardCount();

@@ -45,6 +45,7 @@ class VerdictEquivalenceTest {
   private boolean usesDrafts;
   // Those with entries that were not proposed, in log order.
   private final ArrayDeque<Draft> drafts = new ArrayDeque<>();
+  private Runnable keyFlush = () -> {};
   private int draftEntryCount;
   private int closedDay;
   private int archivedDay;
@@ -98,6 +99,7 @@ class VerdictEquivalenceTest {
     proposeEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
     applyEntries(1);
     runSteps(seed);
+    assertThat(encodeState(leader)).isEqualTo(encodeState(follower));
     assertThat(draftEntryCount).isGreaterThan(STEP_COUNT / 100);
   }
 
@@ -258,6 +260,9 @@ class VerdictEquivalenceTest {
     proposeRequests();
     if (!draft.entries.hasEntries()) {
       drafts.removeFirst();
+      if (random.nextInt(4) > 0) {
+        keyFlush = leader.getBuilder().lendKeyFlush();
+      }
     }
   }
 
@@ -282,7 +287,7 @@ class VerdictEquivalenceTest {
       }
       case 2 -> proposeEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
       case 3, 4, 5 -> follower.restartFromSnapshot();
-      default -> {}
+      default -> keyFlush.run();
     }
   }
 
@@ -312,6 +317,10 @@ class VerdictEquivalenceTest {
         leader.getBuilder().onEntryApplied();
       }
     }
+  }
+
+  private static byte[] encodeState(TestShard shard) {
+    return shard.awaitResult(shard.beginSnapshot()).state().toByteArray();
   }
 
   private static TestShard createShard() {

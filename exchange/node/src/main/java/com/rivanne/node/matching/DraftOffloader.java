@@ -9,11 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Lets the node's other event loops prepare a hot leader's entries, one {@link EntryDraft} at a
  * time. Each draft is offered to all of them, and the first to arrive takes it, so a stalled or
- * busy loop delays nothing. Owned by the shard's event loop. See
+ * busy loop delays nothing. So is the flush of the applied IDs after each draft. Owned by the shard's event loop. See
  * journal/decisions/performance/entry-drafts.md.
  *
  * <p>A shard is hot for half a second after it has received the offloading rate for 10 ms, or a
@@ -198,6 +199,11 @@ final class DraftOffloader {
     }
     draft.openedBatchCount = endBatch;
     removeIfEmpty(draft);
+    if (!hasPreparedDraft()) {
+      // No lookup needs the tables until the next draft is back.
+      Runnable flush = builder.lendKeyFlush();
+      offerTask(otherLoops.reversed(), _ -> flush.run());
+    }
     return true;
   }
 
@@ -223,13 +229,22 @@ final class DraftOffloader {
   }
 
   private void offerDraft(Draft draft) {
+    offerTask(
+        otherLoops,
+        other -> {
+          draft.entries.prepareEntries();
+          loop.execute(() -> onDraftPrepared(draft, other));
+        });
+  }
+
+  /** Runs {@code task} on the first of {@code loops} to arrive at it, and passes it that loop. */
+  private static void offerTask(List<EventLoop> loops, Consumer<EventLoop> task) {
     AtomicBoolean taken = new AtomicBoolean();
-    for (EventLoop other : otherLoops) {
+    for (EventLoop other : loops) {
       other.execute(
           () -> {
             if (taken.compareAndSet(false, true)) {
-              draft.entries.prepareEntries();
-              loop.execute(() -> onDraftPrepared(draft, other));
+              task.accept(other);
             }
           });
     }
