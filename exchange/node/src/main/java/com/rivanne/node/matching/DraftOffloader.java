@@ -17,13 +17,13 @@ import java.util.function.Consumer;
  * busy loop delays nothing. So is the flush of the applied IDs after each draft. Owned by the shard's event loop. See
  * journal/decisions/performance/entry-drafts.md.
  *
- * <p>A shard is hot for half a second after it has received the offloading rate for 10 ms, or a
- * quarter of that rate with a backlog of 16 entries. It then drafts whenever a whole entry is
- * queued, unless the storage is short of space.
+ * <p>A leader drafts for 300 ms after a sample of 30 ms in which it was {@linkplain LeaderLoad hot},
+ * or large and 16 entries behind. It does so whenever a whole entry is queued, unless the storage is
+ * short of space.
  */
 final class DraftOffloader {
-  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long HOT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long HOT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int MIN_BACKLOG_ENTRY_COUNT = 16;
   // Bounds the time for which a draft keeps another loop from its shards: about 3 ms.
   private static final int MAX_DRAFT_ENTRY_COUNT = 10;
@@ -45,7 +45,7 @@ final class DraftOffloader {
   private final ArrayDeque<Draft> spareDrafts = new ArrayDeque<>();
 
   private long sampleStartNs;
-  private long sampleRequestCount;
+  private LeaderLoad sampledLoad = LeaderLoad.NONE;
   private long hotEndNs;
   private long pauseEndNs;
   // Since when the first draft, or the draining of held streams, has waited.
@@ -115,21 +115,24 @@ final class DraftOffloader {
     return requestCount;
   }
 
-  void onRequestsReceived(int requestCount) {
-    sampleRequestCount += requestCount;
+  /** Call whenever requests have arrived, with the totals of the leader. */
+  void sampleLoad(long requestCount, long applyNs) {
     long nowNs = loop.getStepTimeNs();
-    if (nowNs - sampleStartNs < SAMPLE_INTERVAL_NS) {
+    long elapsedNs = nowNs - sampleStartNs;
+    if (elapsedNs < SAMPLE_INTERVAL_NS || otherLoops.isEmpty()) {
       return;
     }
+    var total = new LeaderLoad(requestCount, applyNs);
+    LeaderLoad sample = total.subtractLoad(sampledLoad);
+    int hotRate = config.minOffloadedRequestsPerSecond();
     boolean backlogged =
         admission.getQueuedByteCount() >= MIN_BACKLOG_ENTRY_COUNT * config.targetEntryBytes();
-    double requestsPerSecond = 1e9 * (double) sampleRequestCount / (double) (nowNs - sampleStartNs);
-    if (requestsPerSecond >= config.minOffloadedRequestsPerSecond() * (backlogged ? 0.25 : 1)
-        && !otherLoops.isEmpty()) {
+    if (sample.isHot(elapsedNs, hotRate, nowNs - hotEndNs < 0)
+        || (backlogged && sample.isLarge(elapsedNs, hotRate))) {
       hotEndNs = nowNs + HOT_DURATION_NS;
     }
     sampleStartNs = nowNs;
-    sampleRequestCount = 0;
+    sampledLoad = total;
   }
 
   /** Needs no draft, and available space. */

@@ -64,6 +64,8 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private int pendingRequestCount;
   private long answeredRequestCount;
   private long receivedRequestCount;
+  private long totalApplyNs;
+  private LeaderLoad takenLoad = LeaderLoad.NONE;
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
 
@@ -158,15 +160,15 @@ final class RequestPipeline implements BatchAdmission.Listener {
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
     receivedRequestCount += batch.getRequestCount();
     admission.addBatch(queue, batch, records, loop.getStepTimeNs());
-    drafts.onRequestsReceived(batch.getRequestCount());
+    drafts.sampleLoad(receivedRequestCount, totalApplyNs);
     scheduleDueEntry();
   }
 
-  /** Returns the number of requests that have arrived since the previous call. */
-  long takeReceivedCount() {
-    long requestCount = receivedRequestCount;
-    receivedRequestCount = 0;
-    return requestCount;
+  /** Returns the load since the previous call. */
+  LeaderLoad takeLoad() {
+    LeaderLoad earlier = takenLoad;
+    takenLoad = new LeaderLoad(receivedRequestCount, totalApplyNs);
+    return takenLoad.subtractLoad(earlier);
   }
 
   @Override
@@ -229,6 +231,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
     progressTimeNs = loop.getTimeNs();
     activity.recordHop(Hop.COMMIT, applyStartTimeNs - proposal.timeNs(), appliedRequestCount);
     activity.recordHop(Hop.APPLY, progressTimeNs - applyStartTimeNs, appliedRequestCount);
+    totalApplyNs += progressTimeNs - applyStartTimeNs;
     applyStarted = false;
     appliedRequestCount = 0;
     flowControl.recordApplied(progressTimeNs);

@@ -102,12 +102,12 @@ final class ShardService {
     }
     connectedGatewayCount = connectedGatewayIds.cardinality();
     sessionPresence.onTick();
-    long maxRequestCount = 0;
+    List<LeaderLoad> loads = new ArrayList<>();
     for (ShardLeader leader : leaders) {
       leader.checkTime();
-      maxRequestCount = Math.max(maxRequestCount, leader.getPipeline().takeReceivedCount());
+      loads.add(leader.getPipeline().takeLoad());
     }
-    offloader.moveSockets(maxRequestCount, links.stream().map(link -> link.connection).toList());
+    offloader.moveSockets(loads, links.stream().map(link -> link.connection).toList());
   }
 
   /** Returns false also once a revision has removed the gateway. */

@@ -31,15 +31,12 @@ final class SocketOffloader {
     return otherLoops;
   }
 
-  /**
-   * Call periodically. The loop's busiest shard has received {@code requestCount} requests since
-   * the previous call.
-   */
-  void moveSockets(long requestCount, List<OffloadableConnection> connections) {
+  /** Call periodically, with the load of each of the loop's leaders since the previous call. */
+  void moveSockets(List<LeaderLoad> loads, List<OffloadableConnection> connections) {
     long nowNs = loop.getTimeNs();
-    double requestsPerSecond = 1e9 * (double) requestCount / (double) (nowNs - sampleTimeNs);
+    long elapsedNs = nowNs - sampleTimeNs;
     sampleTimeNs = nowNs;
-    if (requestsPerSecond >= minRequestsPerSecond * (offloading ? 0.5 : 1)) {
+    if (loads.stream().anyMatch(load -> load.isHot(elapsedNs, minRequestsPerSecond, offloading))) {
       hotTimeNs = nowNs;
       offloading = !otherLoops.isEmpty();
     } else if (nowNs - hotTimeNs > RECLAIM_DELAY_NS) {

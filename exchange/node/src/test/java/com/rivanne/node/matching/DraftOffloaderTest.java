@@ -58,7 +58,7 @@ class DraftOffloaderTest extends MatchingRoleFixture {
         gatewayHost,
         () -> RequestBatch.send(gateway.connection, 0, tenure, 1, 0, BATCH_SIZE, records));
     // The shard is still hot after these steps.
-    for (int step = 0; step < 200; step++) {
+    for (int step = 0; step < 90; step++) {
       matchingHost.getEventLoop(0).execute(() -> replica.applyEntries(machine));
       simulator.runFor(Duration.ofMillis(1));
     }

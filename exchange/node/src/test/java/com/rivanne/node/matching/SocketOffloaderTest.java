@@ -19,16 +19,32 @@ class SocketOffloaderTest {
 
   private final Simulator simulator = new Simulator(1);
   private final List<OffloadableConnection> connections = new ArrayList<>();
+  private double applyShare;
 
   @Test
-  void shouldOffloadAtOnceAndReclaimAfterASecondBelowHalfTheRate() {
+  void shouldOffloadAtOnceAndReclaimAfterASecondBelowTheLastingRate() {
     SocketOffloader offloader = startNode(3);
     assertThat(runTicks(offloader, 20, 800)).isZero();
     assertThat(runTicks(offloader, 1, 1100)).isEqualTo(LINK_COUNT);
-    assertThat(runTicks(offloader, 20, 600)).isEqualTo(LINK_COUNT);
-    assertThat(runTicks(offloader, 9, 400)).isEqualTo(LINK_COUNT);
-    assertThat(runTicks(offloader, 2, 400)).isZero();
+    assertThat(runTicks(offloader, 20, 850)).isEqualTo(LINK_COUNT);
+    assertThat(runTicks(offloader, 9, 750)).isEqualTo(LINK_COUNT);
+    assertThat(runTicks(offloader, 2, 750)).isZero();
     assertThat(connections).noneMatch(OffloadableConnection::isClosed);
+  }
+
+  @Test
+  void shouldOffloadALargeShardWhoseRequestsAreSlowToApply() {
+    SocketOffloader offloader = startNode(3);
+    applyShare = 0.9;
+    assertThat(runTicks(offloader, 5, 200)).as("a small shard").isZero();
+    applyShare = 0.35;
+    assertThat(runTicks(offloader, 5, 500)).isZero();
+    applyShare = 0.45;
+    assertThat(runTicks(offloader, 1, 500)).isEqualTo(LINK_COUNT);
+    applyShare = 0.35;
+    assertThat(runTicks(offloader, 20, 500)).isEqualTo(LINK_COUNT);
+    applyShare = 0.3;
+    assertThat(runTicks(offloader, 11, 500)).isZero();
   }
 
   @Test
@@ -59,7 +75,8 @@ class SocketOffloaderTest {
   private long runTicks(SocketOffloader offloader, int tickCount, int requestsPerSecond) {
     for (int tick = 0; tick < tickCount; tick++) {
       simulator.runFor(Duration.ofMillis(90));
-      offloader.moveSockets(requestsPerSecond / 10, connections);
+      var load = new LeaderLoad(requestsPerSecond / 10, (long) (applyShare * 1e8));
+      offloader.moveSockets(List.of(LeaderLoad.NONE, load), connections);
       simulator.runFor(Duration.ofMillis(10));
     }
     return connections.stream().filter(OffloadableConnection::isOffloaded).count();
