@@ -59,9 +59,7 @@ final class DuplicateDetector {
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
     this.unusedIds =
         new UnusedIdFilter(
-            this::getHasher,
-            keys::captureHighestIds,
-            8 * config.getCachedSequenceCount());
+            this::getHasher, keys::captureHighestIds, 8 * config.getCachedSequenceCount());
     this.endedIds =
         new EndedIdCache(
             getHasher(),

@@ -76,7 +76,9 @@ final class HistoryKeys {
     return risingIds;
   }
 
-  /** Copies each counter's highest ID, with no key deferred. Any thread may call the result once. */
+  /**
+   * Copies each counter's highest ID, with no key deferred. Any thread may call the result once.
+   */
   Supplier<FirmIdTable> captureHighestIds() {
     flushBuffer();
     return risingIds.getHighestIds().captureCopy();
@@ -90,7 +92,10 @@ final class HistoryKeys {
     finishLentFlush();
     KeyBatch lent = batch;
     boolean hasSpare = lentBatch != null && lentBatch.getCapacity() > capacity;
-    setBatch(hasSpare ? Objects.requireNonNull(lentBatch) : new KeyBatch(LENT_CAPACITY_FACTOR * capacity));
+    setBatch(
+        hasSpare
+            ? Objects.requireNonNull(lentBatch)
+            : new KeyBatch(LENT_CAPACITY_FACTOR * capacity));
     lent.finishBatch(log.getOpenBlockNumber());
     KeyHasher hasher = getHasher();
     lentBatch = lent;
@@ -99,8 +104,8 @@ final class HistoryKeys {
   }
 
   /**
-   * While {@code deferred}, the accessors may lack the keys since the last {@link #lendBuffer}. That
-   * suffices to look up an ID that is not among those.
+   * While {@code deferred}, the accessors may lack the keys since the last {@link #lendBuffer}.
+   * That suffices to look up an ID that is not among those.
    */
   void setFlushDeferred(boolean deferred) {
     flushDeferred = deferred;

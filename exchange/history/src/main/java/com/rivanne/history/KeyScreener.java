@@ -151,11 +151,12 @@ public final class KeyScreener {
     long originalHash = originalHashes[originalIndex++];
     long carrier = inFlightKeys.getCarrier(originalHash);
     bounds.raiseBound(request.getFirm(), originalId);
-    boolean referable = uses.ownUser == NO_REQUEST
-        && isRetained(carrier)
-        && number - carrier <= maxDistance
-        && dayEnds.isOfOpenDay(request)
-        && latestRequests.hasOwnKey(carrier, request, originalId);
+    boolean referable =
+        uses.ownUser == NO_REQUEST
+            && isRetained(carrier)
+            && number - carrier <= maxDistance
+            && dayEnds.isOfOpenDay(request)
+            && latestRequests.hasOwnKey(carrier, request, originalId);
     if (rising && referable) {
       screened.addReference(number, carrier);
     } else {

@@ -14,12 +14,12 @@ import java.util.function.Consumer;
 /**
  * Lets the node's other event loops prepare a hot leader's entries, one {@link EntryDraft} at a
  * time. Each draft is offered to all of them, and the first to arrive takes it, so a stalled or
- * busy loop delays nothing. So is the flush of the applied IDs after each draft. Owned by the shard's event loop. See
- * journal/decisions/performance/entry-drafts.md.
+ * busy loop delays nothing. So is the flush of the applied IDs after each draft. Owned by the
+ * shard's event loop. See journal/decisions/performance/entry-drafts.md.
  *
- * <p>A leader drafts for 300 ms after a sample of 30 ms in which it was {@linkplain LeaderLoad hot},
- * or large and 16 entries behind. It does so whenever a whole entry is queued, unless the storage is
- * short of space.
+ * <p>A leader drafts for 300 ms after a sample of 30 ms in which it was {@linkplain LeaderLoad
+ * hot}, or large and 16 entries behind. It does so whenever a whole entry is queued, unless the
+ * storage is short of space.
  */
 final class DraftOffloader {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(30);

@@ -14,8 +14,8 @@ import com.rivanne.matching.ShardLimits;
  * @param maxLinkBacklogBytes feed frames are dropped while a link has more bytes queued
  * @param minBalancedBytesPerSecond the log rate of a node below which it does not balance load,
  *     because samples would be mostly noise
- * @param minOffloadedRequestsPerSecond the rate of one shard from which other loops take over
- *     work from its leader's loop in any case; see {@link LeaderLoad}
+ * @param minOffloadedRequestsPerSecond the rate of one shard from which other loops take over work
+ *     from its leader's loop in any case; see {@link LeaderLoad}
  */
 public record MatchingConfig(
     ShardLimits limits,
