@@ -8,6 +8,7 @@ import com.rivanne.protocol.Limits;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -111,6 +112,24 @@ class NettingTest {
     assertThatThrownBy(() -> new DeltaNetter().computeNets(delta))
         .isInstanceOf(DivergenceException.class)
         .hasMessageContaining("this replica's fills of epoch 1");
+  }
+
+  /** The netter clears its table of firms only after millions of rows. */
+  @Test
+  void shouldNetAlikeAfterAnyNumberOfEarlierDeltas() {
+    ShardEpochs epochs = new ShardEpochs();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int fill = 0; fill < 50_000; fill++) {
+      epochs.addFill(
+          random.nextInt(10), random.nextInt(1, 40_000), random.nextInt(1, 40_000), 100, 5);
+    }
+    epochs.sealEpochs(1, 0);
+    DeltaNetter netter = new DeltaNetter();
+    byte[] expectedNets = netter.computeNets(epochs.findDelta(1));
+
+    for (int count = 0; count < 80; count++) {
+      assertThat(netter.computeNets(epochs.findDelta(1))).isEqualTo(expectedNets);
+    }
   }
 
   @Test
