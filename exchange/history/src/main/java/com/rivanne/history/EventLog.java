@@ -19,9 +19,6 @@ import java.util.function.Consumer;
 final class EventLog {
   static final String NAME = "events";
 
-  // A shard whose blocks take less time of its log is hot: about 350,000 requests/s of `open`.
-  // Workers have few cores, so only such a shard leaves packing to its writer.
-  private static final long MAX_HOT_BLOCK_DURATION_US = 1000;
   private static final int RATE_WINDOW_BLOCK_COUNT = 32;
   // An unpacked block is ten times as large.
   private static final int MAX_UNPACKED_BLOCK_COUNT = 128;
@@ -131,7 +128,7 @@ final class EventLog {
       cachedBlocks.add(buffers.createBlock(BlockPacker.packIntoThreadBuffer(rows)));
     }
     if (++openBlockNumber % RATE_WINDOW_BLOCK_COUNT == 0) {
-      hot = timeUs - windowStartTimeUs < RATE_WINDOW_BLOCK_COUNT * MAX_HOT_BLOCK_DURATION_US;
+      hot = timeUs - windowStartTimeUs < RATE_WINDOW_BLOCK_COUNT * config.hotBlockDurationUs();
       windowStartTimeUs = timeUs;
     }
     startBlock(firstSequence, fillCount);

@@ -13,6 +13,9 @@ import com.rivanne.history.layout.HistoryLayout;
  * @param maxWorkerScanBlockCount most blocks that one page decodes on a worker
  * @param maxPrefetchCount most searches kept for requests that wait to enter the log
  * @param retryCacheCapacity most requests in the {@link RetryCache} of an event loop
+ * @param hotBlockDurationUs a shard whose blocks take less time of its log is hot, by default from
+ *     about 350,000 requests/s of {@code open}. Workers have few cores, so only such a shard leaves
+ *     packing to its writer.
  */
 public record HistoryConfig(
     HistoryLayout layout,
@@ -22,7 +25,8 @@ public record HistoryConfig(
     int maxLoopScanBlockCount,
     int maxWorkerScanBlockCount,
     int maxPrefetchCount,
-    int retryCacheCapacity) {
+    int retryCacheCapacity,
+    long hotBlockDurationUs) {
   public static final HistoryConfig DEFAULT =
       new HistoryConfig(
           new HistoryLayout(10, 64 << 20, 15, 7, 4, 2, 3, 15, 0),
@@ -32,18 +36,30 @@ public record HistoryConfig(
           8,
           256,
           16_384,
-          4 << 20);
+          4 << 20,
+          1000);
 
   /**
    * Reaches cold reads, false positives, merges and back-pressure within a few hundred requests.
    */
   public static final HistoryConfig SMALL =
-      new HistoryConfig(new HistoryLayout(4, 8192, 4, 2, 1, 1, 4, 6, 0), 2, 3, 6, 2, 8, 8, 200);
+      new HistoryConfig(
+          new HistoryLayout(4, 8192, 4, 2, 1, 1, 4, 6, 0), 2, 3, 6, 2, 8, 8, 200, 1000);
 
-  /** Reaches cold reads and merges within the 100,000 requests of a shard in a warm-up. */
+  /**
+   * Reaches cold reads, merges and a hot shard within the 100,000 requests of a shard in a warm-up.
+   */
   public static final HistoryConfig WARM_UP =
       new HistoryConfig(
-          new HistoryLayout(10, 4 << 20, 12, 7, 2, 2, 3, 15, 0), 8, 16, 256, 8, 256, 4096, 1 << 16);
+          new HistoryLayout(10, 4 << 20, 12, 7, 2, 2, 3, 15, 0),
+          8,
+          16,
+          256,
+          8,
+          256,
+          4096,
+          1 << 16,
+          8000);
 
   // Measured with DEFAULT and text IDs. It includes the index's tables and the replica's log.
   // The last term is the slack in the buffers of BlockBufferPool.
@@ -90,6 +106,7 @@ public record HistoryConfig(
         maxLoopScanBlockCount,
         maxWorkerScanBlockCount,
         maxPrefetchCount,
-        retryCacheCapacity);
+        retryCacheCapacity,
+        hotBlockDurationUs);
   }
 }

@@ -75,7 +75,7 @@ class ShardHistoryModelTest {
     TestReplica leader = applyWithFaults(model, seed);
     int cachedBlockCount = new SplittableRandom(seed).nextInt(2, 100);
     HistoryConfig config =
-        new HistoryConfig(HistoryConfig.SMALL.layout(), 2, cachedBlockCount, 6, 2, 8, 8, 200);
+        new HistoryConfig(HistoryConfig.SMALL.layout(), 2, cachedBlockCount, 6, 2, 8, 8, 200, 1000);
     TestReplica follower = new TestReplica(config, seed, /* clusterVersion= */ 1);
 
     for (int index = 0; index < STEP_COUNT; index++) {

@@ -96,7 +96,9 @@ class ShardHistoryTest {
     int orderCount = 16 * blockCount;
     TestReplica leader =
         new TestReplica(
-            new HistoryConfig(HistoryConfig.SMALL.layout(), 2, 3, 6, 2, 8, orderCount, 100_000), 1);
+            new HistoryConfig(
+                HistoryConfig.SMALL.layout(), 2, 3, 6, 2, 8, orderCount, 100_000, 1000),
+            1);
     acceptOrders(leader, 1, orderCount + 100);
     leader.runAllTasks();
     // Successive retries are far apart, as are those of one client among many.

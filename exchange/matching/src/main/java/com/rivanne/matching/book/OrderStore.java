@@ -12,13 +12,11 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.protocol.Trade;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -352,16 +350,11 @@ public final class OrderStore {
    * replica, and adding the orders to empty books in this sequence rebuilds them.
    */
   public void visitOrders(IntConsumer visitor) {
-    IntStream.range(0, records.getIndexLimit())
-        .filter(order -> isLive(order) && getPrevious(order) == NONE)
-        .boxed()
-        .sorted(Comparator.comparingInt(this::getInstrumentId).thenComparingLong(this::getRank))
-        .forEachOrdered(
-            head -> {
-              for (int order = head; order != NONE; order = getNext(order)) {
-                visitor.accept(order);
-              }
-            });
+    for (int head : QueueSorter.listSortedHeads(this)) {
+      for (int order = head; order != NONE; order = getNext(order)) {
+        visitor.accept(order);
+      }
+    }
   }
 
   int hashOriginalKey(OrderRequest request) {
