@@ -53,3 +53,31 @@ that noise.
 
 A replica with a stalled netting worker was asked first for every delta, which limited settlement to one
 fetch window a second. The ledger now asks a link that has timed out last.
+
+## False news in overload
+
+A trace of `open` at 4.5M/s on a host with 275 s of steal showed a node's loops at 99, 10, 52, 99 and 99%. The idle loop held one shard with 2% of the traffic.
+An overloaded shard appends in lumps, and three lumps looked like news. The meter then replaced every shard's average with those 60 ms, and the plan that would
+have undone it waited for the token bucket. So a short overload cost up to a third of the capacity, and became a long one.
+
+| Change | Reason |
+|---|---|
+| Bytes that repay a shard's deficit are no surge | A released queue is not new demand |
+| A rise counts against the node's usual bytes, and a short window weighs less | A shard does not surge because other loops stall |
+| A surge restarts only that shard's average | The others' proportions were known better before it |
+| A plan that gains 15% takes the hot shards' bucket | A wrong isolation ends within a second |
+
+They went in together, and each has a test with synthetic traffic.
+
+## Busy time corrects the weights
+
+In `quoting` at 5M/s, the loop of the largest shard was 44 to 59% busy and the others 75 to 99%: a large shard's book stays in the cache, so its bytes are cheaper.
+
+| Option | Verdict |
+|---|---|
+| A concave function of the share | Not built. Its exponent would differ between flows. |
+| A learned factor for each shard | Not built. It cannot describe a slow CPU, or sockets that a loop serves for another. |
+| For each loop, the measured demand less the weight that it had meanwhile | Chosen. A move counts at once, so the trailing measurement does not make it overshoot. |
+
+In the model of `LoopCalibrationTest`, with a mean demand of 0.86, the busiest loop went from over 1 to 0.96 with the old thresholds, and under 0.94 with thresholds
+two fifths lower. Those cost 10 moves in 100 s of noise instead of under 5.
