@@ -48,6 +48,12 @@ public interface StorageFile extends AutoCloseable {
   /** Hints that the written bytes should go to the device now, and waits. This is not a sync. */
   default void writeBack() {}
 
+  /**
+   * Hints that exactly this range is about to be read. Linux otherwise reads up to several MiB
+   * ahead, and a sync of the write-ahead log waits behind that request.
+   */
+  default void prefetchRange(long position, long length) {}
+
   /** Hints that the synced bytes before a positive {@code endPosition} need not stay cached. */
   default void evictPrefix(long endPosition) {}
 

@@ -42,6 +42,8 @@ final class CachedFileReader {
   synchronized boolean readIfCached(long position, byte[] target, int offset, int length) {
     if (descriptor == UNOPENED) {
       descriptor = PageCache.openDescriptor(path);
+      // A read that fails still starts to load its pages.
+      PageCache.disableReadAhead(descriptor);
     }
     if (descriptor == UNAVAILABLE) {
       return false;

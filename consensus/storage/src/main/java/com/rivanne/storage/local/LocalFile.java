@@ -14,6 +14,8 @@ import java.nio.file.Path;
 final class LocalFile implements StorageFile {
   // FileChannel copies through a cached native buffer per thread, as large as the largest transfer.
   private static final int MAX_TRANSFER_BYTES = 2 << 20;
+  // A read of this size is efficient without read-ahead.
+  private static final int MIN_PREFETCHED_BYTES = 128 << 10;
   // For direct I/O, JDK 25 discards that buffer without freeing it whenever it is not aligned.
   private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER =
       ThreadLocal.withInitial(
@@ -50,6 +52,9 @@ final class LocalFile implements StorageFile {
 
   @Override
   public void read(long position, byte[] target, int offset, int length) {
+    if (length >= MIN_PREFETCHED_BYTES) {
+      prefetchRange(position, length);
+    }
     try {
       int readBytes = 0;
       while (readBytes < length) {
@@ -112,6 +117,11 @@ final class LocalFile implements StorageFile {
   @Override
   public void writeBack() {
     PageCache.writeBack(path);
+  }
+
+  @Override
+  public void prefetchRange(long position, long length) {
+    PageCache.prefetchRange(path, position, length);
   }
 
   @Override

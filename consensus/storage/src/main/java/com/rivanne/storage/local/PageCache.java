@@ -14,6 +14,8 @@ import java.util.concurrent.locks.ReentrantLock;
 /** Advice to Linux about cached file data. The kernel may ignore it. */
 public final class PageCache {
   private static final int O_RDONLY = 0;
+  private static final int POSIX_FADV_RANDOM = 1;
+  private static final int POSIX_FADV_WILLNEED = 3;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
   private static final MethodHandle OPEN =
@@ -40,7 +42,16 @@ public final class PageCache {
 
   /** Evicts the synced pages before {@code endPosition}, for which 0 means the end of the file. */
   static void evictPrefix(Path path, long endPosition) {
-    callOnPrefix(ADVISE, path, endPosition, POSIX_FADV_DONTNEED);
+    callOnRange(ADVISE, path, 0, endPosition, POSIX_FADV_DONTNEED);
+  }
+
+  /** Starts to read the range, and no more. Reading these pages later starts no read-ahead. */
+  static void prefetchRange(Path path, long position, long length) {
+    callOnRange(ADVISE, path, position, length, POSIX_FADV_WILLNEED);
+  }
+
+  static void disableReadAhead(int descriptor) {
+    callOnDescriptor(ADVISE, descriptor, 0, 0, POSIX_FADV_RANDOM);
   }
 
   /**
@@ -50,7 +61,7 @@ public final class PageCache {
   static void writeBack(Path path) {
     WRITE_BACK_LOCK.lock();
     try {
-      callOnPrefix(SYNC_RANGE, path, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+      callOnRange(SYNC_RANGE, path, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
     } finally {
       WRITE_BACK_LOCK.unlock();
     }
@@ -73,17 +84,23 @@ public final class PageCache {
     }
   }
 
-  private static void callOnPrefix(MethodHandle function, Path path, long endPosition, int flags) {
+  private static void callOnRange(MethodHandle function, Path path, long position, long length, int flags) {
     int descriptor = openDescriptor(path);
     if (descriptor < 0) {
       return;
     }
     try {
-      function.invokeExact(descriptor, 0L, endPosition, flags);
-    } catch (Throwable e) {
-      throw new LinkageError("cannot advise the page cache about " + path, e);
+      callOnDescriptor(function, descriptor, position, length, flags);
     } finally {
       closeDescriptor(descriptor);
+    }
+  }
+
+  private static void callOnDescriptor(MethodHandle function, int descriptor, long position, long length, int flags) {
+    try {
+      function.invokeExact(descriptor, position, length, flags);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot advise the page cache about descriptor " + descriptor, e);
     }
   }
 }

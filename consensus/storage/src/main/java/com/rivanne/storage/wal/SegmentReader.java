@@ -63,6 +63,12 @@ final class SegmentReader implements AutoCloseable {
     return length;
   }
 
+  /** Loads a range from the device, in place of any cached copy. */
+  void reloadRange(long position, long length) {
+    evictFile();
+    file.prefetchRange(position, length);
+  }
+
   /** Makes the next reads come from the device. */
   void evictFile() {
     file.evictPrefix(Long.MAX_VALUE);

@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 final class WalScrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(WalScrubber.class);
+  // A step ends with a whole batch.
+  private static final int PREFETCH_MARGIN_BYTES = 128 << 10;
 
   private final SegmentFiles files;
   private final SegmentPool pool;
@@ -113,7 +115,7 @@ final class WalScrubber {
     long readBytes = 0;
     while (readBytes < maxBytes && next.sequence() < tail.sequence()) {
       try (SegmentReader reader = new SegmentReader(files, next.segment())) {
-        reader.evictFile();
+        reader.reloadRange(next.position(), maxBytes - readBytes + PREFETCH_MARGIN_BYTES);
         do {
           Batch batch = reader.readDurableBatch(next);
           readBytes += files.alignToBlock((long) BatchHeader.BYTES + batch.body().length);
