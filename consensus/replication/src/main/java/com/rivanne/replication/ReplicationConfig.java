@@ -42,6 +42,16 @@ public record ReplicationConfig(
         ClusterVersions.LATEST);
   }
 
+  public ReplicationConfig withWal(WalConfig config) {
+    return new ReplicationConfig(
+        config,
+        snapshotLogBytes,
+        transferChunkBytes,
+        minFreeDiskBytes,
+        trustRestartedDisk,
+        maxClusterVersion);
+  }
+
   public ReplicationConfig withMaxClusterVersion(int version) {
     return new ReplicationConfig(
         wal, snapshotLogBytes, transferChunkBytes, minFreeDiskBytes, trustRestartedDisk, version);

@@ -1,5 +1,6 @@
 package com.rivanne.node;
 
+import com.rivanne.cluster.Role;
 import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.node.matching.MatchingConfig;
 import com.rivanne.replication.ReplicationConfig;
@@ -34,6 +35,14 @@ public record NodeSettings(
           MatchingConfig.WARM_UP,
           LedgerConfig.DEFAULT,
           GatewayLimits.WARM_UP);
+
+  /** Pre-writes the log to the size that it reaches in a burst on a node of {@code role}. */
+  public NodeSettings withPrewrittenLog(Role role) {
+    WalConfig wal = replication.wal();
+    // The ledger's one group takes a snapshot long before the log's budget asks for it.
+    long burstBytes = role == Role.LEDGER ? 2 * replication.snapshotLogBytes() : wal.budgetBytes();
+    return withReplication(replication.withWal(wal.withInitialBytes(burstBytes)));
+  }
 
   public NodeSettings withReplication(ReplicationConfig config) {
     return new NodeSettings(config, matching, ledger, gateway);

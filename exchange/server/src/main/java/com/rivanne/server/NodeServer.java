@@ -133,7 +133,9 @@ public final class NodeServer {
             () -> topology.fetchTopology(TOPOLOGY_TIMEOUT),
             "a majority of the ledger nodes confirms the revision of cluster.toml");
       }
-      BooleanSupplier isCaughtUp = startRole(host, resolver, node, peers, status);
+      NodeSettings settings =
+          warmsUp ? NodeSettings.DEFAULT.withPrewrittenLog(node.role()) : NodeSettings.DEFAULT;
+      BooleanSupplier isCaughtUp = startRole(host, resolver, node, peers, status, settings);
       GracefulShutdown.listenForRequests(host);
       if (warmsUp) {
         WarmUp warmUp = options.warmUpFactory().apply(resolver.getDeployment());
@@ -284,13 +286,12 @@ public final class NodeServer {
       ClusterFileResolver resolver,
       NodeConfig node,
       OperatorSession peers,
-      @Nullable StatusService earlyStatus)
+      @Nullable StatusService earlyStatus,
+      NodeSettings defaults)
       throws IOException {
     Deployment deployment = resolver.getDeployment();
     Gateway gateway =
-        node.role() == Role.GATEWAY
-            ? Node.startGateway(host, resolver, NodeSettings.DEFAULT)
-            : null;
+        node.role() == Role.GATEWAY ? Node.startGateway(host, resolver, defaults) : null;
     if (gateway != null) {
       gateway.setListingConsumer(peers::addListing);
     }
@@ -306,7 +307,7 @@ public final class NodeServer {
       String recordName =
           "%s-%x-%d".formatted(deployment.config().clusterId(), backupId, node.id());
       Directory data = LocalDirectory.openForNode(directory.getDataDirectory(nodeName), recordName);
-      NodeSettings settings = deployment.storage().applyTo(NodeSettings.DEFAULT);
+      NodeSettings settings = deployment.storage().applyTo(defaults);
       List<Credential> initialCredentials =
           node.role() == Role.LEDGER ? InitialCredentials.readCredentials(directory) : List.of();
       StatusService status =

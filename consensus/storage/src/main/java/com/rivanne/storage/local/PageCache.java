@@ -84,7 +84,8 @@ public final class PageCache {
     }
   }
 
-  private static void callOnRange(MethodHandle function, Path path, long position, long length, int flags) {
+  private static void callOnRange(
+      MethodHandle function, Path path, long position, long length, int flags) {
     int descriptor = openDescriptor(path);
     if (descriptor < 0) {
       return;
@@ -96,7 +97,8 @@ public final class PageCache {
     }
   }
 
-  private static void callOnDescriptor(MethodHandle function, int descriptor, long position, long length, int flags) {
+  private static void callOnDescriptor(
+      MethodHandle function, int descriptor, long position, long length, int flags) {
     try {
       function.invokeExact(descriptor, position, length, flags);
     } catch (Throwable e) {

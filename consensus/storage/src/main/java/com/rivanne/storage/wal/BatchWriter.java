@@ -45,7 +45,7 @@ final class BatchWriter implements AutoCloseable {
             ? recoveredTail
             : new LogTail(pool.takeSegment(), 0, LogTail.FIRST_SEQUENCE);
     this.file = files.openForWriting(tail.segment());
-    pool.replenishSpares(0);
+    pool.replenishSpares(liveSegments.estimateGrowthBytes());
   }
 
   /** Returns the location after the durable batches. Thread-safe. */

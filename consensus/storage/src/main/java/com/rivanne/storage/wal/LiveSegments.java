@@ -37,6 +37,7 @@ final class LiveSegments {
 
   private final long budgetBytes;
   private final long segmentBytes;
+  private final long initialBytes;
   private final Deque<LiveSegment> segments = new ArrayDeque<>();
   private final SortedSet<WalRecord> retainedRecords =
       new TreeSet<>(Comparator.comparingInt(WalRecord::groupId).thenComparing(WalRecord::type));
@@ -53,6 +54,7 @@ final class LiveSegments {
   LiveSegments(WalConfig config) {
     this.budgetBytes = config.budgetBytes();
     this.segmentBytes = config.segmentBytes();
+    this.initialBytes = config.initialBytes();
   }
 
   void setSpaceLow(boolean spaceLow) {
@@ -69,10 +71,8 @@ final class LiveSegments {
    * double the writes of the first burst.
    */
   long estimateGrowthBytes() {
-    if (segments.size() <= MAX_IDLE_SEGMENT_COUNT) {
-      return 0;
-    }
-    long expectedBytes = lastIndexByGroup.size() / GROUPS_PER_SEGMENT * segmentBytes;
+    int groupCount = segments.size() <= MAX_IDLE_SEGMENT_COUNT ? 0 : lastIndexByGroup.size();
+    long expectedBytes = Math.max(initialBytes, groupCount / GROUPS_PER_SEGMENT * segmentBytes);
     return Math.max(0, Math.min(expectedBytes, getBudgetBytes()) - totalBytes);
   }
 

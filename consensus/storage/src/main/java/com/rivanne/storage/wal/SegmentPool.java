@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Once three segments are live, further spares are pre-written until the directory has one
  * segment for every two groups, up to the budget. So an idle node stays small, and a burst
- * overwrites allocated blocks.
+ * overwrites allocated blocks. {@link WalConfig#initialBytes} are pre-written at once.
  *
  * <p>The oldest segment is recycled once every group has released its entries in it. It is deleted
  * instead if the directory holds more than 1.5 times the budget plus the spares. When no spare is

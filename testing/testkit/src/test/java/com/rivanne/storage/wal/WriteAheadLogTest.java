@@ -88,6 +88,20 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void shouldPrewriteTheInitialBytesOnceAndWithoutTraffic() {
+    WalConfig config = new WalConfig(4096, 16 * 4096).withInitialBytes(8 * 4096);
+    restartWithConfig(config);
+    runTasks();
+    long storedBytes = countStoredBytes();
+    assertThat(storedBytes).isBetween(8L * 4096, 11L * 4096);
+
+    restartWithConfig(config);
+    runTasks();
+
+    assertThat(countStoredBytes()).isEqualTo(storedBytes);
+  }
+
+  @Test
   void shouldReplaceTheSuffixFromAnOverwrittenIndex() {
     commitEntries(1, 1, 9);
     appender.appendEntry(1, 3, 2, PAYLOAD);
