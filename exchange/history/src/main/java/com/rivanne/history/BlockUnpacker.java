@@ -54,7 +54,13 @@ final class BlockUnpacker implements EventDecoder.Body {
   /** Tests the IDs of {@code firm} that the block's requests have, or that rejected ones name. */
   static boolean listsId(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
     BlockUnpacker finder = FINDERS.get();
-    return finder.heads.keys.containsId(block, firm, condition, finder.soughtId);
+    IntArrayList firmHeads = finder.heads.keys.readFirmKeys(block, firm);
+    for (int index = 0; index < firmHeads.size(); index++) {
+      if (finder.testId(firmHeads.getInt(index), condition)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** See {@link EventDecoder#visitRequests}. */
@@ -71,13 +77,19 @@ final class BlockUnpacker implements EventDecoder.Body {
   }
 
   private boolean findHeads(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
-    heads.readKeys(block);
+    IntArrayList firmHeads = heads.keys.readFirmKeys(block, firm);
     foundHeads.clear();
-    int head = heads.keys.findKey(0, firm, condition, soughtId);
-    for (; head >= 0; head = heads.keys.findKey(head + 1, firm, condition, soughtId)) {
-      foundHeads.addInt(head);
+    for (int index = 0; index < firmHeads.size(); index++) {
+      if (testId(firmHeads.getInt(index), condition)) {
+        foundHeads.addInt(firmHeads.getInt(index));
+      }
     }
     return !foundHeads.isEmpty();
+  }
+
+  private boolean testId(int head, Predicate<ClientOrderId> condition) {
+    heads.keys.loadId(head, soughtId);
+    return condition.test(soughtId);
   }
 
   /** Follows the references only if a found request has one. */

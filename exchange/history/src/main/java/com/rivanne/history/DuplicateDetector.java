@@ -270,7 +270,7 @@ final class DuplicateDetector {
 
   /** Leaves the use behind a {@link Lookup#FOUND} in {@link #foundUse}. */
   private Lookup findId(OrderRequest request, ClientOrderId id, Caller caller) {
-    return !isAboveHighest(request, id) && mightBeUsed(request, id, hashIndexKey(request, id))
+    return !isAboveHighest(request, id) && mightBeUsed(request, id)
         ? searchForId(hashId(request, id), request, id, caller)
         : Lookup.ABSENT;
   }
@@ -282,11 +282,15 @@ final class DuplicateDetector {
   }
 
   /** Returns false only if {@code id}, which is not above its firm's highest, is unused. */
-  boolean mightBeUsed(OrderRequest request, ClientOrderId id, long indexHash) {
-    long firstBlock = dayEnds.getFirstBlock(request);
+  private boolean mightBeUsed(OrderRequest request, ClientOrderId id) {
+    return keys.getIndex().mightContain(hashIndexKey(request, id), dayEnds.getFirstBlock(request))
+        || mightBeUnlisted(request, id);
+  }
+
+  /** As {@link #mightBeUsed}, for an ID that the index does not list under its current hash. */
+  boolean mightBeUnlisted(OrderRequest request, ClientOrderId id) {
     return (isInUnindexedRange(request, id) && !unusedIds.excludesId(request, id))
-        || keys.getIndex().mightContain(indexHash, firstBlock)
-        || mightHaveUnkeyedEntry(request, id, firstBlock);
+        || mightHaveUnkeyedEntry(request, id, dayEnds.getFirstBlock(request));
   }
 
   private boolean isInUnindexedRange(OrderRequest request, ClientOrderId id) {

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import java.util.Arrays;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.HashKey;
@@ -68,6 +69,10 @@ final class KeyIndex {
   private @Nullable SegmentMerge runningMerge;
   private boolean backlogged;
   private boolean omissionEnabled;
+
+  // Only written, so that the compiler cannot remove the loads that preload.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
 
   KeyIndex(HistoryLayout layout, Workers workers, Directory directory) {
     this.layout = layout;
@@ -194,8 +199,11 @@ final class KeyIndex {
     activeTable.addEntry(hash, block);
   }
 
-  /** Reads what {@link #mightContain} needs into the CPU cache, and returns an arbitrary value. */
-  long preloadHashes(long[] hashes, int hashCount) {
+  /**
+   * Sets each of {@code flags} to 0 or 1, and to 0 only if no block has its hash. The hashes must
+   * be of request keys. Their cache misses overlap.
+   */
+  void flagListedHashes(long[] hashes, int hashCount, byte[] flags) {
     long sum = 0;
     for (int index = 0; index < tables.size(); index++) {
       sum += tables.get(index).preloadHashes(hashes, hashCount);
@@ -203,7 +211,14 @@ final class KeyIndex {
     for (int index = 0; index < segments.size(); index++) {
       sum += segments.get(index).preloadHashes(hashes, hashCount);
     }
-    return sum;
+    loadSink = sum;
+    Arrays.fill(flags, 0, hashCount, (byte) 0);
+    for (int index = 0; index < tables.size(); index++) {
+      tables.get(index).flagHashes(hashes, hashCount, flags);
+    }
+    for (int index = 0; index < segments.size(); index++) {
+      segments.get(index).flagHashes(hashes, hashCount, flags);
+    }
   }
 
   /**

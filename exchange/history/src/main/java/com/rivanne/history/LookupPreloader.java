@@ -18,6 +18,7 @@ final class LookupPreloader {
   // The window positions and index hashes of the IDs that are not above their firm's highest.
   private int[] lowPositions = {};
   private long[] hashes = {};
+  private byte[] listedFlags = {};
   private int lowIdCount;
 
   // Only written, so that the compiler cannot remove the loads.
@@ -47,6 +48,7 @@ final class LookupPreloader {
       counters = new int[requests.length];
       lowPositions = new int[requests.length];
       hashes = new long[requests.length];
+      listedFlags = new byte[requests.length];
     }
     for (int position = 0; position < requestCount; position++) {
       OrderRequest request = requests[position];
@@ -72,7 +74,9 @@ final class LookupPreloader {
           hasher.hashRequestKey(
               request.getFirm(), request.getInstrumentId(), request.getClientOrderId());
     }
-    loadSink = count == 0 ? 0 : index.preloadHashes(hashes, count);
+    if (count > 0) {
+      index.flagListedHashes(hashes, count, listedFlags);
+    }
   }
 
   /** Flags the requests whose own ID the applied state is known to lack without a search. */
@@ -85,7 +89,7 @@ final class LookupPreloader {
     for (int lowIndex = 0; lowIndex < lowIdCount; lowIndex++) {
       OrderRequest request = requests[lowPositions[lowIndex]];
       ClientOrderId id = request.getClientOrderId();
-      if (duplicates.mightBeUsed(request, id, hashes[lowIndex])) {
+      if (listedFlags[lowIndex] != 0 || duplicates.mightBeUnlisted(request, id)) {
         unusedFlags[lowPositions[lowIndex]] = false;
         hashes[usedCount++] =
             duplicates.getHasher().hashKey(request.getFirm(), request.getInstrumentId(), id);

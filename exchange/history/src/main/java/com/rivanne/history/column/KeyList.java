@@ -1,5 +1,7 @@
 package com.rivanne.history.column;
 
+import org.agrona.collections.LongArrayList;
+import org.agrona.collections.IntArrayList;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
@@ -48,6 +50,9 @@ public final class KeyList {
   // For each part, those of the firsts and then those of the repeats.
   private final SuffixReader[] suffixes = new SuffixReader[2 * MAX_PART_COUNT];
   private final byte[] text = new byte[ClientOrderId.MAX_LENGTH + Long.BYTES];
+  // The ordinal and the ID of each first of one firm.
+  private final LongArrayList firmFirsts = new LongArrayList();
+  private final IntArrayList firmIndexes = new IntArrayList();
   private int[] firms = {};
   // A word of words, or the location of a text that has not been loaded.
   private long[] ids = {};
@@ -56,6 +61,7 @@ public final class KeyList {
   private int count;
   private long baseNumber;
   private int partCount;
+  private boolean hasSkippedKeys;
 
   public KeyList() {
     Arrays.setAll(suffixes, _ -> new SuffixReader());
@@ -76,6 +82,7 @@ public final class KeyList {
   public void clear() {
     count = 0;
     partCount = 0;
+    hasSkippedKeys = false;
     words.clear();
   }
 
@@ -84,106 +91,94 @@ public final class KeyList {
    * loaded, so the array of {@code source} must not change until then.
    */
   public void readPart(ByteReader source) {
+    decodeSkippedKeys();
+    int start = count;
     readColumns(source);
-    decodeKeys();
-    partCount++;
+    decodeKeys(start);
   }
 
   /**
-   * Consumes the first part of {@code source}, and tests the IDs of {@code firm} in {@code id}. It
-   * stores no keys, and so is several times as fast as {@link #readPart}.
+   * As {@link #clear} and {@link #readPart}, but until the next part is read, only the keys of
+   * {@code firm} are valid. Returns their indexes in rising order, in a list that it reuses.
    */
-  public boolean containsId(
-      ByteReader source, int firm, Predicate<ClientOrderId> condition, ClientOrderId id) {
+  public IntArrayList readFirmKeys(ByteReader source, int firm) {
     clear();
     readColumns(source);
-    SuffixReader firstSuffixes = suffixes[0];
-    SuffixReader repeatSuffixes = suffixes[1];
-    int repeatCount = 0;
-    int precedingFirstCount = 0;
-    for (int ordinal = findFirst(firm, 0); ordinal < firsts.getCount(); ) {
-      long first = firsts.getWord(ordinal);
-      long number = 0;
-      if ((first & TEXT_FLAG) == 0) {
-        number = baseNumber + WordPacker.decodeSigned(readValue(first));
-        id.setNumber(number);
-      } else {
-        firstSuffixes.overwriteText(first >>> VALUE_SHIFT);
-        repeatSuffixes.copyText(firstSuffixes);
-        firstSuffixes.loadText(id);
-      }
-      if (condition.test(id)) {
-        return true;
-      }
-      // A repeat refers to its firm's latest key, so those before the next first form one chain.
-      int latestIndex = -1;
-      int nextOrdinal = findFirst(firm, ordinal + 1);
-      for (; repeatCount < repeats.getCount(); repeatCount++) {
-        long repeat = repeats.getWord(repeatCount);
-        if (precedingFirstCount + (char) repeat > nextOrdinal) {
-          break;
-        }
-        precedingFirstCount += (char) repeat;
-        if (latestIndex < 0 && precedingFirstCount > ordinal) {
-          latestIndex = ordinal + repeatCount;
-        }
-        int index = precedingFirstCount + repeatCount;
-        long value = repeat >>> VALUE_SHIFT;
-        if (index - (char) (repeat >>> INDEX_BITS) != latestIndex) {
-          repeatSuffixes.skipText((repeat & TEXT_FLAG) == 0 ? 0 : value);
-          continue;
-        }
-        latestIndex = index;
-        if ((repeat & TEXT_FLAG) == 0) {
-          number += WordPacker.decodeSigned(value);
-          id.setNumber(number);
-        } else {
-          repeatSuffixes.overwriteText(value);
-          repeatSuffixes.loadText(id);
-        }
-        if (condition.test(id)) {
-          return true;
-        }
-      }
-      ordinal = nextOrdinal;
+    hasSkippedKeys = true;
+    firmIndexes.clear();
+    if (selectFirsts(firm)) {
+      selectRepeats(firm);
+      return firmIndexes;
     }
-    return false;
-  }
-
-  /**
-   * Returns the first index from {@code start} on with an ID of {@code firm} that satisfies {@code
-   * condition}, or -1. Overwrites {@code id}.
-   */
-  public int findKey(int start, int firm, Predicate<ClientOrderId> condition, ClientOrderId id) {
-    for (int index = start; index < count; index++) {
+    decodeSkippedKeys();
+    for (int index = 0; index < count; index++) {
       if (firms[index] == firm) {
-        loadId(index, id);
-        if (condition.test(id)) {
-          return index;
-        }
+        firmIndexes.addInt(index);
       }
     }
-    return -1;
+    return firmIndexes;
   }
 
-  /** Returns the ordinal of the firm's next first, or their count. Consumes the other firms'. */
-  private int findFirst(int firm, int start) {
-    int ordinal = start;
-    long wideFlagSum = 0;
-    for (; ordinal < firsts.getCount() && (int) firsts.getWord(ordinal) != firm; ordinal++) {
+  private void decodeSkippedKeys() {
+    if (hasSkippedKeys) {
+      hasSkippedKeys = false;
+      decodeKeys(0);
+    }
+  }
+
+  /** Returns false if one of the firm's firsts takes a prefix from another key. */
+  private boolean selectFirsts(int firm) {
+    firmFirsts.clear();
+    long location = createLocation(0);
+    int wideCount = 0;
+    for (int ordinal = 0; ordinal < firsts.getCount(); ordinal++) {
       long first = firsts.getWord(ordinal);
-      wideFlagSum += first & WIDE_FLAG;
-      if ((first & TEXT_FLAG) != 0) {
-        suffixes[0].overwriteText(first >>> VALUE_SHIFT);
+      if ((int) first == firm) {
+        long id = decodeFirst(first, wideCount, location);
+        if (id < MAX_TEXT_LOCATION && getPrefixLength(id) > 0) {
+          return false;
+        }
+        firmFirsts.addLong(ordinal);
+        firmFirsts.addLong(id);
       }
+      wideCount -= (int) getFlagMask(first, WIDE_FLAG);
+      location += getSuffixStep(first);
     }
-    highBits.skipWords((int) (wideFlagSum / WIDE_FLAG));
-    return ordinal;
+    return true;
   }
 
-  private long readValue(long first) {
-    long value = first >>> VALUE_SHIFT;
-    return (first & WIDE_FLAG) == 0 ? value : value | (highBits.readWord() << WIDE_LOW_BITS);
+  /** A repeat refers to its firm's latest key, so the firm's keys form one chain. */
+  private void selectRepeats(int firm) {
+    long location = createLocation(1);
+    int precedingFirstCount = 0;
+    int latestIndex = -1;
+    int position = 0;
+    for (int ordinal = 0; ; ordinal++) {
+      boolean isEnd = ordinal == repeats.getCount();
+      long repeat = repeats.getWord(ordinal);
+      precedingFirstCount = isEnd ? firsts.getCount() : precedingFirstCount + (char) repeat;
+      for (;
+          position < firmFirsts.size() && firmFirsts.getLong(position) < precedingFirstCount;
+          position += 2) {
+        latestIndex = (int) firmFirsts.getLong(position) + ordinal;
+        addFirmKey(latestIndex, firm, firmFirsts.getLong(position + 1));
+      }
+      if (isEnd) {
+        return;
+      }
+      int index = precedingFirstCount + ordinal;
+      if (index - (char) (repeat >>> INDEX_BITS) == latestIndex) {
+        addFirmKey(index, firm, decodeRepeat(repeat, latestIndex, location));
+        latestIndex = index;
+      }
+      location += getSuffixStep(repeat);
+    }
+  }
+
+  private void addFirmKey(int index, int firm, long id) {
+    firms[index] = firm;
+    ids[index] = id;
+    firmIndexes.addInt(index);
   }
 
   private void readColumns(ByteReader source) {
@@ -193,36 +188,26 @@ public final class KeyList {
     suffixes[2 * partCount].openColumn(source);
     repeats.readColumn(source);
     suffixes[2 * partCount + 1].openColumn(source);
-  }
-
-  private void decodeKeys() {
-    int index = count;
+    partCount++;
     count += firsts.getCount() + repeats.getCount();
     if (ids.length < count) {
       firms = Arrays.copyOf(firms, count + count / 2);
       ids = Arrays.copyOf(ids, firms.length);
     }
-    decodeFirsts(index);
-    decodeRepeats(index);
   }
 
-  /** Neither this loop nor that of the firsts branches on the kind of an ID. */
-  private void decodeRepeats(int start) {
-    int[] keyFirms = firms;
-    long[] keyIds = ids;
-    long location = createLocation(2 * partCount + 1);
+  /** Decodes the last part. No branch depends on the kind of an ID. */
+  private void decodeKeys(int start) {
+    decodeFirsts(start);
+    long location = createLocation(2 * partCount - 1);
     int index = start;
     for (int ordinal = 0; ordinal < repeats.getCount(); ordinal++, index++) {
       long repeat = repeats.getWord(ordinal);
       index += (char) repeat;
       int earlierIndex = index - (char) (repeat >>> INDEX_BITS);
-      long value = repeat >>> VALUE_SHIFT;
-      long textMask = getFlagMask(repeat, TEXT_FLAG);
-      long number = keyIds[earlierIndex] + WordPacker.decodeSigned(value);
-      long textId = location | ((long) earlierIndex << PREFIX_INDEX_SHIFT) | (value & LENGTHS_MASK);
-      keyFirms[index] = keyFirms[earlierIndex];
-      keyIds[index] = number ^ ((number ^ textId) & textMask);
-      location += (value & LENGTH_MASK & textMask) << OFFSET_SHIFT;
+      firms[index] = firms[earlierIndex];
+      ids[index] = decodeRepeat(repeat, earlierIndex, location);
+      location += getSuffixStep(repeat);
     }
   }
 
@@ -238,27 +223,42 @@ public final class KeyList {
       position += (char) repeats.getWord(ordinal);
       skips[position]++;
     }
-    int[] keyFirms = firms;
-    long[] keyIds = ids;
-    long location = createLocation(2 * partCount);
+    long location = createLocation(2 * partCount - 2);
     long previousTextIndex = 0;
     int wideCount = 0;
     int index = start;
     for (int ordinal = 0; ordinal < firstCount; ordinal++, index++) {
       index += skips[ordinal];
       long first = firsts.getWord(ordinal);
-      long value = first >>> VALUE_SHIFT;
-      long textMask = getFlagMask(first, TEXT_FLAG);
-      long wideMask = getFlagMask(first, WIDE_FLAG);
-      long difference = value | ((highBits.getWord(wideCount) << WIDE_LOW_BITS) & wideMask);
-      long number = baseNumber + WordPacker.decodeSigned(difference);
-      long textId = location | (previousTextIndex << PREFIX_INDEX_SHIFT) | (value & LENGTHS_MASK);
-      keyFirms[index] = (int) first;
-      keyIds[index] = number ^ ((number ^ textId) & textMask);
-      wideCount -= (int) wideMask;
-      location += (value & LENGTH_MASK & textMask) << OFFSET_SHIFT;
-      previousTextIndex ^= (previousTextIndex ^ index) & textMask;
+      firms[index] = (int) first;
+      ids[index] =
+          decodeFirst(first, wideCount, location | (previousTextIndex << PREFIX_INDEX_SHIFT));
+      wideCount -= (int) getFlagMask(first, WIDE_FLAG);
+      location += getSuffixStep(first);
+      previousTextIndex ^= (previousTextIndex ^ index) & getFlagMask(first, TEXT_FLAG);
     }
+  }
+
+  private long decodeFirst(long first, int wideCount, long location) {
+    long high = (highBits.getWord(wideCount) << WIDE_LOW_BITS) & getFlagMask(first, WIDE_FLAG);
+    long number = baseNumber + WordPacker.decodeSigned((first >>> VALUE_SHIFT) | high);
+    return selectId(first, number, location);
+  }
+
+  private long decodeRepeat(long repeat, int earlierIndex, long location) {
+    long number = ids[earlierIndex] + WordPacker.decodeSigned(repeat >>> VALUE_SHIFT);
+    return selectId(repeat, number, location | ((long) earlierIndex << PREFIX_INDEX_SHIFT));
+  }
+
+  /** Returns {@code location} with the lengths of a text {@code key}, or else {@code number}. */
+  private static long selectId(long key, long number, long location) {
+    long textId = location | ((key >>> VALUE_SHIFT) & LENGTHS_MASK);
+    return number ^ ((number ^ textId) & getFlagMask(key, TEXT_FLAG));
+  }
+
+  /** Returns how far {@code key} advances the location of the next text. */
+  private static long getSuffixStep(long key) {
+    return ((key >>> VALUE_SHIFT) & LENGTH_MASK & getFlagMask(key, TEXT_FLAG)) << OFFSET_SHIFT;
   }
 
   private static long createLocation(int column) {

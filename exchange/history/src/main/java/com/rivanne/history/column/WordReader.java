@@ -68,10 +68,6 @@ public final class WordReader {
     return word;
   }
 
-  public void skipWords(int wordCount) {
-    index = Math.min(index + wordCount, count);
-  }
-
   /** Returns the next word, or {@code defaultWord} at the end of the column. */
   public long readWordOr(long defaultWord) {
     return index == count ? defaultWord : words[index++];

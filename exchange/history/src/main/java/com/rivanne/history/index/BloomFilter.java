@@ -40,13 +40,18 @@ final class BloomFilter {
   }
 
   boolean mightContain(long hash) {
+    return countMatches(hash) != 0;
+  }
+
+  /** Returns 1 if {@link #mightContain}, and otherwise 0. */
+  int countMatches(long hash) {
     int offset = getBlockOffset(hash);
     long bitIndexes = BitMixer.mixBits(hash);
     long match = 1;
     for (int index = 0; index < WORDS_PER_BLOCK; index++) {
       match &= words[offset + index] >>> (bitIndexes >>> (index * BIT_INDEX_BITS));
     }
-    return match != 0;
+    return (int) match;
   }
 
   long getByteCount() {

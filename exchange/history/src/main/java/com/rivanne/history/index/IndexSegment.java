@@ -24,14 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class IndexSegment {
   private static final FileFormat FORMAT = new FileFormat("RVID", 1);
 
-  // Leaves about 1.7 of the 8.5 page reads that finding an ID in 16 runs would take.
-  private static final int RUN_FILTER_BITS_PER_ID = 6;
 
   private final Directory directory;
   private final HistoryLayout layout;
   private final SegmentId id;
   // For each run of level 0. A filter is published before its run.
-  private final List<BloomFilter> runFilters = new CopyOnWriteArrayList<>();
+  private final List<RunFilter> runFilters = new CopyOnWriteArrayList<>();
   private volatile BloomFilter filter;
   private volatile long filterBytes;
   private volatile List<IndexRun> runs = List.of();
@@ -50,7 +48,7 @@ public final class IndexSegment {
 
   /** Returns the heap that the filters of a complete segment of {@code level} take. */
   public static long computeFilterBytes(HistoryLayout layout, int level) {
-    long bitsPerId = (long) layout.filterBitsPerId() + (level == 0 ? RUN_FILTER_BITS_PER_ID : 0);
+    long bitsPerId = (long) layout.filterBitsPerId() + (level == 0 ? RunFilter.BITS_PER_ID : 0);
     return (bitsPerId << getIdCountLog2(layout, level)) / Byte.SIZE;
   }
 
@@ -63,9 +61,8 @@ public final class IndexSegment {
   public void shrinkFilters() {
     BloomFilter folded = filter.foldBlocks(layout.filterBitsPerId());
     filter = folded;
-    runFilters.replaceAll(runFilter -> runFilter.foldBlocks(RUN_FILTER_BITS_PER_ID));
     filterBytes =
-        folded.getByteCount() + runFilters.stream().mapToLong(BloomFilter::getByteCount).sum();
+        folded.getByteCount() + runFilters.stream().mapToLong(RunFilter::getByteCount).sum();
   }
 
   public SegmentId getId() {
@@ -93,6 +90,14 @@ public final class IndexSegment {
       sum += current.preloadBlock(hashes[index]);
     }
     return sum;
+  }
+
+  /** Sets the flag of each request hash that an entry may have to 1. */
+  public void flagHashes(long[] hashes, int hashCount, byte[] flags) {
+    BloomFilter current = filter;
+    for (int index = 0; index < hashCount; index++) {
+      flags[index] |= (byte) current.countMatches(hashes[index]);
+    }
   }
 
   /** Returns false only if no entry has {@code hash}. Does not block. */
@@ -134,10 +139,7 @@ public final class IndexSegment {
     }
     for (IndexRun run : loadedRuns) {
       run.loadPageChecksums(opened);
-      addToFilter(filter, run);
-      if (id.level() == 0) {
-        addToFilter(addRunFilter(), run);
-      }
+      addToFilters(run);
     }
     runs = List.copyOf(loadedRuns);
   }
@@ -147,10 +149,7 @@ public final class IndexSegment {
     EntryList entries = table.copySortedEntries();
     RunWriter writer = startRun(entries.getFirstBlock(), endBlock);
     writer.writeSlice(entries, 1);
-    BloomFilter runFilter = addRunFilter();
-    for (int index = 0; index < entries.getCount(); index++) {
-      addRequestHash(runFilter, entries.getHash(index));
-    }
+    runFilters.add(new RunFilter(entries));
     publishRun(writer);
   }
 
@@ -199,21 +198,24 @@ public final class IndexSegment {
     return layout.idsPerTableLog2() + layout.getTableCountLog2(level);
   }
 
-  private BloomFilter addRunFilter() {
-    runFilters.add(new BloomFilter((long) RUN_FILTER_BITS_PER_ID << layout.idsPerTableLog2()));
-    return runFilters.getLast();
-  }
-
-  private static void addRequestHash(BloomFilter target, long hash) {
-    if (KeyHasher.isRequestHash(hash)) {
-      target.addHash(hash);
-    }
-  }
-
-  private void addToFilter(BloomFilter target, IndexRun run) {
+  private void addToFilters(IndexRun run) {
+    BloomFilter target = filter;
+    EntryList runEntries = new EntryList(run.firstBlock());
+    IndexRun.EntryVisitor visitor =
+        (hash, block) -> {
+          if (KeyHasher.isRequestHash(hash)) {
+            target.addHash(hash);
+          }
+          if (id.level() == 0) {
+            runEntries.addEntry(hash, block);
+          }
+        };
     int pagesPerRead = Math.min(run.getPageCount(), IndexRun.MAX_PAGES_PER_READ);
     for (int page = 0; page < run.getPageCount(); page += pagesPerRead) {
-      run.readPages(getFile(), page, pagesPerRead, (hash, _) -> addRequestHash(target, hash));
+      run.readPages(getFile(), page, pagesPerRead, visitor);
+    }
+    if (id.level() == 0) {
+      runFilters.add(new RunFilter(runEntries));
     }
   }
 }

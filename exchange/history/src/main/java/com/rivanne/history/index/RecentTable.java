@@ -19,6 +19,8 @@ import java.util.function.LongConsumer;
 public final class RecentTable {
   // Links are entry indexes plus one, so that a zeroed array is empty.
   private static final int NO_LINK = 0;
+  private static final int REQUEST_KIND = 0;
+  private static final int ORDER_KIND = 1;
 
   // The columns of a snapshot.
   private static final int HASH_COLUMN = 0;
@@ -68,6 +70,16 @@ public final class RecentTable {
       sum += buckets[getBucket(hashes[index])];
     }
     return sum;
+  }
+
+  /** Sets the flag of each request hash that the table may have to 1. */
+  public void flagHashes(long[] hashes, int hashCount, byte[] flags) {
+    linkNewEntries(REQUEST_KIND);
+    for (int index = 0; index < hashCount; index++) {
+      if (getFirstLink(hashes[index]) != NO_LINK && containsHash(hashes[index])) {
+        flags[index] = 1;
+      }
+    }
   }
 
   public boolean containsHash(long hash) {
@@ -138,7 +150,7 @@ public final class RecentTable {
   }
 
   private static int getKind(long hash) {
-    return KeyHasher.isRequestHash(hash) ? 0 : 1;
+    return KeyHasher.isRequestHash(hash) ? REQUEST_KIND : ORDER_KIND;
   }
 
   private void linkNewEntries(int kind) {
