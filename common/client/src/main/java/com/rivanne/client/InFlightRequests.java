@@ -150,7 +150,7 @@ final class InFlightRequests {
       if (texts.length < getTextOffset(capacity, 0)) {
         texts = Arrays.copyOf(texts, getTextOffset(capacity, 0));
       }
-      System.arraycopy(id.getTextBytes(), 0, texts, getTextOffset(slot, idIndex), length);
+      id.copyTextBytes(texts, getTextOffset(slot, idIndex));
     }
   }
 

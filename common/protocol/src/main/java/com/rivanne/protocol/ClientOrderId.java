@@ -25,13 +25,15 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
 
   private static final long ONE_IN_EACH_BYTE = 0x0101_0101_0101_0101L;
   private static final int MAX_NUMBER_DIGITS = 19;
-  private static final byte[] NO_TEXT = {};
+  private static final long[] NO_TEXT = {};
 
   // At most one of number and textLength is positive.
   private long number;
   private int textLength;
-  // Zero after the last character of a text ID, so that it can be handled a word at a time.
-  private byte[] text = NO_TEXT;
+  // Little-endian, and zero after the last character. Words of a byte array would each take a
+  // VarHandle, and so many of those exhaust the JIT compiler's inlining budget on the order path.
+  private long[] text = NO_TEXT;
+  private byte @Nullable [] textBytes;
 
   /** Creates an empty ID. */
   public ClientOrderId() {}
@@ -84,10 +86,30 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
   }
 
   /**
-   * Returns the array whose first {@link #getTextLength()} bytes are the text. Do not modify it.
+   * Returns an array whose first {@link #getTextLength()} bytes are the text, until the ID changes.
    */
   public byte[] getTextBytes() {
-    return text;
+    byte[] bytes = reserveTextBytes();
+    copyTextBytes(bytes, 0);
+    return bytes;
+  }
+
+  /** Stores the text at {@code offset}, padded with zeros to a multiple of 8 bytes. */
+  public void copyTextBytes(byte[] target, int offset) {
+    for (int word = 0; word * Long.BYTES < textLength; word++) {
+      LittleEndian.putLong(target, offset + word * Long.BYTES, text[word]);
+    }
+  }
+
+  /** Appends the characters of a text ID. */
+  public void writeText(ByteWriter writer) {
+    writer.ensureWritable(MAX_LENGTH);
+    copyTextBytes(writer.getArray(), writer.reserveBytes(textLength));
+  }
+
+  /** Returns one character of a text ID. */
+  public int getCharacter(int index) {
+    return (int) (text[index / Long.BYTES] >>> (index % Long.BYTES * Byte.SIZE)) & 0xFF;
   }
 
   /** Stores a text ID in {@link #TEXT_WORD_COUNT} elements of {@code target}. */
@@ -147,8 +169,9 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
   public ClientOrderId setText(CharSequence value) {
     checkValid(value);
     prepareText(value.length());
-    for (int index = 0; index < MAX_LENGTH; index++) {
-      text[index] = index < textLength ? (byte) value.charAt(index) : 0;
+    Arrays.fill(text, 0);
+    for (int index = 0; index < textLength; index++) {
+      text[index / Long.BYTES] |= (long) value.charAt(index) << (index % Long.BYTES * Byte.SIZE);
     }
     return normalizeText();
   }
@@ -161,8 +184,9 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
     }
     prepareText(length);
     if (offset > source.length - MAX_LENGTH) {
-      System.arraycopy(source, offset, text, 0, length);
-      return loadText(text, 0, length);
+      byte[] padded = reserveTextBytes();
+      System.arraycopy(source, offset, padded, 0, length);
+      return loadText(padded, 0, length);
     }
     return loadText(source, offset, length);
   }
@@ -205,7 +229,7 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
       writer.writeVarLong(number << 1);
     } else {
       writer.writeByte((textLength << 1) | 1);
-      writer.writeBytes(text, 0, textLength);
+      writeText(writer);
     }
   }
 
@@ -258,7 +282,7 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
     if (textLength != other.textLength) {
       return Integer.compare(textLength, other.textLength);
     }
-    return Arrays.compare(text, 0, textLength, other.text, 0, textLength);
+    return compareTextWords(other.text, 0);
   }
 
   @Override
@@ -266,7 +290,7 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
     return object instanceof ClientOrderId other
         && number == other.number
         && textLength == other.textLength
-        && (textLength == 0 || Arrays.equals(text, 0, textLength, other.text, 0, textLength));
+        && (textLength == 0 || hasSameText(other));
   }
 
   @Override
@@ -278,7 +302,7 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
   public String toString() {
     return isNumber()
         ? Long.toString(number)
-        : new String(text, 0, textLength, StandardCharsets.US_ASCII);
+        : new String(getTextBytes(), 0, textLength, StandardCharsets.US_ASCII);
   }
 
   private static boolean isPrintable(int character) {
@@ -287,25 +311,42 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
 
   private MalformedDataException createUnprintableException() {
     int index = 0;
-    while (isPrintable(text[index])) {
+    while (isPrintable(getCharacter(index))) {
       index++;
     }
     return new MalformedDataException(
-        "client order ID has the unprintable byte " + (text[index] & 0xFF));
+        "client order ID has the unprintable byte " + getCharacter(index));
   }
 
   /** Returns eight little-endian bytes of the text, padded with zeros. */
   public long getTextWord(int word) {
-    return LittleEndian.getLong(text, word * Long.BYTES);
+    return text[word];
   }
 
   private void setTextWord(int word, long characters) {
-    LittleEndian.putLong(text, word * Long.BYTES, characters);
+    text[word] = characters;
+  }
+
+  private boolean hasSameText(ClientOrderId other) {
+    long difference = 0;
+    for (int word = 0; word < TEXT_WORD_COUNT; word++) {
+      difference |= text[word] ^ other.text[word];
+    }
+    return difference == 0;
+  }
+
+  private byte[] reserveTextBytes() {
+    byte[] bytes = textBytes;
+    if (bytes == null) {
+      bytes = new byte[MAX_LENGTH];
+      textBytes = bytes;
+    }
+    return bytes;
   }
 
   private void prepareText(int length) {
     if (text.length == 0) {
-      text = new byte[MAX_LENGTH];
+      text = new long[TEXT_WORD_COUNT];
     }
     number = 0;
     textLength = length;
@@ -313,12 +354,12 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
 
   /** Replaces text that spells a positive long by that number. */
   private ClientOrderId normalizeText() {
-    if (textLength > MAX_NUMBER_DIGITS || text[0] == '0') {
+    if (textLength > MAX_NUMBER_DIGITS || getCharacter(0) == '0') {
       return this;
     }
     long value = 0;
     for (int index = 0; index < textLength; index++) {
-      int digit = text[index] - '0';
+      int digit = getCharacter(index) - '0';
       if (digit < 0 || digit > 9) {
         return this;
       }
@@ -334,7 +375,7 @@ public final class ClientOrderId implements Comparable<ClientOrderId> {
     int index = textLength;
     long remainingDigits = otherNumber;
     for (; index > 0 && remainingDigits > 0; remainingDigits /= 10) {
-      int difference = text[--index] - ('0' + (int) (remainingDigits % 10));
+      int difference = getCharacter(--index) - ('0' + (int) (remainingDigits % 10));
       if (difference != 0) {
         order = difference;
       }

@@ -69,7 +69,7 @@ final class IdInterpolation {
       return Double.NaN;
     }
     int start = 0;
-    while (start < length && lowId.getTextBytes()[start] == highId.getTextBytes()[start]) {
+    while (start < length && lowId.getCharacter(start) == highId.getCharacter(start)) {
       start++;
     }
     int end = Math.min(length, start + DIGIT_COUNT);
@@ -86,14 +86,14 @@ final class IdInterpolation {
   }
 
   private boolean isSeparator(int index) {
-    byte character = soughtId.getTextBytes()[index];
-    return character == lowId.getTextBytes()[index]
-        && character == highId.getTextBytes()[index]
+    int character = soughtId.getCharacter(index);
+    return character == lowId.getCharacter(index)
+        && character == highId.getCharacter(index)
         && findRadix(soughtId, index) == ASCII_RADIX;
   }
 
   private static int findRadix(ClientOrderId id, int index) {
-    int digit = Character.digit(id.getTextBytes()[index], HEX_RADIX);
+    int digit = Character.digit(id.getCharacter(index), HEX_RADIX);
     if (digit < 0) {
       return ASCII_RADIX;
     }
@@ -104,7 +104,7 @@ final class IdInterpolation {
     double value = 0;
     for (int index = start; index < end; index++) {
       if (!isSeparator(index)) {
-        int character = id.getTextBytes()[index];
+        int character = id.getCharacter(index);
         int digit = radix == ASCII_RADIX ? character : Character.digit(character, radix);
         value = value * radix + digit;
       }

@@ -463,7 +463,7 @@ public final class MessageEncoder {
   private static void appendText(ByteWriter writer, ClientOrderId id) {
     writer.writeByte(id.getTextLength());
     if (id.getTextLength() > 0) {
-      writer.writeBytes(id.getTextBytes(), 0, id.getTextLength());
+      id.writeText(writer);
     }
   }
 

@@ -93,7 +93,7 @@ public final class PackedReport {
     state = writeInteger(target, state, 7, id.getNumber());
     int timeOffset = (int) state + id.getTextLength();
     if (id.getTextLength() > 0) {
-      System.arraycopy(id.getTextBytes(), 0, target, (int) state, id.getTextLength());
+      id.copyTextBytes(target, (int) state);
     }
     LittleEndian.putLong(target, timeOffset, timeUs);
     writer.truncate(timeOffset + TIME_BYTES);

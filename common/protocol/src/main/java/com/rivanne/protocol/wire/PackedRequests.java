@@ -101,7 +101,7 @@ public final class PackedRequests {
     int length = id.getTextLength();
     LittleEndian.putLong(writer.getArray(), wordOffset, id.getNumber() - length);
     if (length > 0) {
-      writer.writeBytes(id.getTextBytes(), 0, length);
+      id.writeText(writer);
     }
   }
 

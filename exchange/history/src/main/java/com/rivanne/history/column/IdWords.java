@@ -15,10 +15,15 @@ public final class IdWords {
 
   private static final int LENGTH_BITS = 6;
 
-  private final ByteWriter text = new ByteWriter();
+  private static final int TEXT_WORDS = ClientOrderId.TEXT_WORD_COUNT;
+
+  // Each text has the words of ClientOrderId.copyTextWords. The first is that of EMPTY.
+  private long[] texts = new long[2 * TEXT_WORDS];
+  private int wordCount = TEXT_WORDS;
+  private final byte[] characters = new byte[ClientOrderId.MAX_LENGTH];
 
   public void clear() {
-    text.clear();
+    wordCount = TEXT_WORDS;
   }
 
   public long storeId(ClientOrderId id) {
@@ -26,8 +31,9 @@ public final class IdWords {
     if (length == 0) {
       return id.getNumber();
     }
-    appendCharacters(id.getTextBytes(), 0, length, text);
-    return createWord(length);
+    int offset = reserveText();
+    id.copyTextWords(texts, offset);
+    return createWord(offset, length);
   }
 
   public void loadId(long word, ClientOrderId target) {
@@ -36,7 +42,7 @@ public final class IdWords {
     } else if (word == EMPTY) {
       target.clear();
     } else {
-      target.setText(text.getArray(), getOffset(word), getLength(word));
+      target.setTextWords(texts, getOffset(word));
     }
   }
 
@@ -46,12 +52,11 @@ public final class IdWords {
       return word == id.getNumber();
     }
     int offset = getOffset(word);
-    int length = id.getTextLength();
     return word < 0
-        && getLength(word) == length
+        && getLength(word) == id.getTextLength()
         && offset >= 0
-        && offset <= text.getLength() - length
-        && Arrays.equals(text.getArray(), offset, offset + length, id.getTextBytes(), 0, length);
+        && offset <= wordCount - TEXT_WORDS
+        && id.compareTextWords(texts, offset) == 0;
   }
 
   public boolean areEqual(long first, long second) {
@@ -60,8 +65,14 @@ public final class IdWords {
 
   /** Returns 0 if {@code word}, which may be any ID's, has the text of {@code textWord}. */
   public long compareText(long textWord, long word) {
-    int length = getLength(textWord);
-    return word < 0 && getLength(word) == length ? length - getPrefixLength(textWord, word) : 1;
+    if (word >= 0) {
+      return 1;
+    }
+    long difference = 0;
+    for (int index = 0; index < TEXT_WORDS; index++) {
+      difference |= texts[getOffset(textWord) + index] ^ texts[getOffset(word) + index];
+    }
+    return difference;
   }
 
   /** Returns the length of a text or empty ID. */
@@ -71,65 +82,59 @@ public final class IdWords {
 
   /** Returns how many leading characters two text or empty IDs share. */
   int getPrefixLength(long first, long second) {
-    byte[] bytes = text.getArray();
-    int firstOffset = getOffset(first);
-    int secondOffset = getOffset(second);
     int maxLength = Math.min(getLength(first), getLength(second));
-    int length = 0;
-    long difference = 0;
-    // A call of Arrays.mismatch takes longer than these few words.
-    for (; difference == 0 && length < maxLength; length += Long.BYTES) {
-      difference =
-          LittleEndian.getLong(bytes, firstOffset + length)
-              ^ LittleEndian.getLong(bytes, secondOffset + length);
+    for (int index = 0; index < TEXT_WORDS; index++) {
+      long difference = texts[getOffset(first) + index] ^ texts[getOffset(second) + index];
+      if (difference != 0) {
+        int equalCount = Long.numberOfTrailingZeros(difference) >>> 3;
+        return Math.min(index * Long.BYTES + equalCount, maxLength);
+      }
     }
-    int equalCount = Long.numberOfTrailingZeros(difference) >>> 3;
-    return Math.min(length - Long.BYTES + equalCount, maxLength);
+    return maxLength;
   }
 
   void writeSuffix(long word, int prefixLength, ByteWriter target) {
-    if (word != EMPTY) {
-      appendCharacters(
-          text.getArray(), getOffset(word) + prefixLength, getLength(word) - prefixLength, target);
+    target.ensureWritable(ClientOrderId.MAX_LENGTH + Long.BYTES);
+    int start = target.reserveBytes(getLength(word) - prefixLength);
+    byte[] bytes = target.getArray();
+    int firstIndex = prefixLength / Long.BYTES;
+    int skippedCount = prefixLength % Long.BYTES;
+    // The first store drops the prefix's end, and each later one overwrites the padding.
+    for (int index = firstIndex; index * Long.BYTES < getLength(word); index++) {
+      LittleEndian.putLong(bytes, start, texts[getOffset(word) + index] >>> (skippedCount * Byte.SIZE));
+      start += Long.BYTES - skippedCount;
+      skippedCount = 0;
     }
   }
 
   /** Stores the start of the ID {@code prefixWord}, followed by a range of {@code suffix}. */
   long storeText(long prefixWord, int prefixLength, byte[] suffix, int offset, int suffixLength) {
-    text.ensureWritable(2 * ClientOrderId.MAX_LENGTH);
-    byte[] bytes = text.getArray();
-    int start = text.reserveBytes(prefixLength + suffixLength);
-    copyWords(bytes, getOffset(prefixWord), prefixLength, bytes, start);
-    System.arraycopy(suffix, offset, bytes, start + prefixLength, suffixLength);
-    return prefixLength + suffixLength == 0 ? EMPTY : createWord(prefixLength + suffixLength);
-  }
-
-  /** Leaves room to read a word of the longest ID from any offset of the result. */
-  private static void appendCharacters(byte[] source, int offset, int length, ByteWriter target) {
-    target.ensureWritable(2 * ClientOrderId.MAX_LENGTH);
-    copyWords(source, offset, length, target.getArray(), target.reserveBytes(length));
-  }
-
-  /** Copies one, three or five words, so that few lengths make a branch unpredictable. */
-  private static void copyWords(byte[] source, int offset, int length, byte[] target, int start) {
-    LittleEndian.putLong(target, start, LittleEndian.getLong(source, offset));
-    if (length > Long.BYTES) {
-      copyTwoWords(source, offset + Long.BYTES, target, start + Long.BYTES);
-      if (length > 3 * Long.BYTES) {
-        copyTwoWords(source, offset + 3 * Long.BYTES, target, start + 3 * Long.BYTES);
-      }
+    int length = prefixLength + suffixLength;
+    if (length == 0) {
+      return EMPTY;
     }
+    for (int index = 0; index * Long.BYTES < prefixLength; index++) {
+      LittleEndian.putLong(characters, index * Long.BYTES, texts[getOffset(prefixWord) + index]);
+    }
+    System.arraycopy(suffix, offset, characters, prefixLength, suffixLength);
+    Arrays.fill(characters, length, characters.length, (byte) 0);
+    int textOffset = reserveText();
+    for (int index = 0; index < TEXT_WORDS; index++) {
+      texts[textOffset + index] = LittleEndian.getLong(characters, index * Long.BYTES);
+    }
+    return createWord(textOffset, length);
   }
 
-  private static void copyTwoWords(byte[] source, int offset, byte[] target, int start) {
-    long second = LittleEndian.getLong(source, offset + Long.BYTES);
-    LittleEndian.putLong(target, start, LittleEndian.getLong(source, offset));
-    LittleEndian.putLong(target, start + Long.BYTES, second);
+  private int reserveText() {
+    if (wordCount == texts.length) {
+      texts = Arrays.copyOf(texts, 2 * wordCount);
+    }
+    wordCount += TEXT_WORDS;
+    return wordCount - TEXT_WORDS;
   }
 
-  /** Returns the word of the last {@code length} characters. */
-  private long createWord(int length) {
-    return -(((long) (text.getLength() - length) << LENGTH_BITS) | length);
+  private static long createWord(int offset, int length) {
+    return -(((long) offset << LENGTH_BITS) | length);
   }
 
   private static int getOffset(long word) {

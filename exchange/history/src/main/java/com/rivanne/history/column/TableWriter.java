@@ -51,11 +51,12 @@ public final class TableWriter {
       numbers.addValue(id.getNumber());
       return;
     }
-    int mismatch = Arrays.mismatch(id.getTextBytes(), 0, length, previousText, 0, length);
+    byte[] text = id.getTextBytes();
+    int mismatch = Arrays.mismatch(text, 0, length, previousText, 0, length);
     int prefixLength = mismatch < 0 ? length : mismatch;
     prefixLengths.addValue(prefixLength);
-    suffixes.writeBytes(id.getTextBytes(), prefixLength, length - prefixLength);
-    System.arraycopy(id.getTextBytes(), 0, previousText, 0, length);
+    suffixes.writeBytes(text, prefixLength, length - prefixLength);
+    System.arraycopy(text, 0, previousText, 0, length);
   }
 
   public void finishRow() {

@@ -143,8 +143,9 @@ final class RequestKeys {
 
   private static long parseHexSuffix(ClientOrderId id) {
     int offset = id.getTextLength() - HEX_DIGIT_COUNT;
-    return (parseHexWord(LittleEndian.getLong(id.getTextBytes(), offset)) << Integer.SIZE)
-        | parseHexWord(LittleEndian.getLong(id.getTextBytes(), offset + Long.BYTES));
+    byte[] text = id.getTextBytes();
+    return (parseHexWord(LittleEndian.getLong(text, offset)) << Integer.SIZE)
+        | parseHexWord(LittleEndian.getLong(text, offset + Long.BYTES));
   }
 
   /**
