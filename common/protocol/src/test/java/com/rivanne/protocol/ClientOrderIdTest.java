@@ -44,6 +44,22 @@ class ClientOrderIdTest {
   }
 
   @Test
+  void shouldKeepTextOfEveryLengthFromAnyPositionOfAnArray() {
+    ClientOrderId id = ClientOrderId.of("~".repeat(ClientOrderId.MAX_LENGTH));
+    for (int length = ClientOrderId.MAX_LENGTH; length >= 1; length--) {
+      String text = "Az 9-~!x".repeat(5).substring(0, length);
+      for (int trailingCount : new int[] {0, 1, ClientOrderId.MAX_LENGTH}) {
+        byte[] source =
+            ("\n" + text + "\n".repeat(trailingCount)).getBytes(StandardCharsets.US_ASCII);
+
+        assertThat(id.setText(source, 1, length))
+            .isEqualTo(ClientOrderId.of(text))
+            .hasToString(text);
+      }
+    }
+  }
+
+  @Test
   void shouldOrderTextWordsAsIds() {
     List<String> texts = new ArrayList<>();
     for (int length = 1; length <= ClientOrderId.MAX_LENGTH; length++) {

@@ -35,7 +35,7 @@ final class IdSearches {
   // Handing a task to a worker and back costs the loop more than preparing a search.
   private static final int MAX_SEARCHES_PER_TASK = 8;
   private static final int BUCKET_COUNT = 2048;
-  // In admitted requests. A rising ID takes a binary search, which reads several times as much.
+  // In admitted requests. A rising ID takes a search over spans, which reads several times as much.
   private static final int LOOP_SEARCH_COST = 16;
   private static final int LOOP_RISING_SEARCH_COST = 3 * LOOP_SEARCH_COST;
   // About 2 ms of searches in a row.

@@ -1,6 +1,5 @@
 package com.rivanne.history;
 
-import java.util.Arrays;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.HashKey;
@@ -15,6 +14,7 @@ import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.Directory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;

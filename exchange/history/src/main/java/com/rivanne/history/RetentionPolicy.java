@@ -5,7 +5,8 @@ import org.agrona.collections.LongArrayQueue;
 
 /**
  * Decides how many applied requests a leader retains to answer retries without a search. That
- * enlarges its tables, so it retains none unless retries are frequent enough to repay that. Not thread-safe.
+ * enlarges its tables, so it retains none unless retries are frequent enough to repay that. Not
+ * thread-safe.
  */
 final class RetentionPolicy {
   private static final long RETENTION_US = TimeUnit.MILLISECONDS.toMicros(500);

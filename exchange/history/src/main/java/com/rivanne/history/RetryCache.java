@@ -24,8 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>It holds all requests of each complete block that two searches have read in close succession.
  * In a storm, it loads the whole range of blocks in which the last 16 searches ended, if four
  * searches wait for each block. An event loop's shards share its 4M entries, which are dropped
- * within 20 s. For 20 s after frequent retries, a leader also <em>retains</em> the requests of the last 500
- * ms with their results, up to 196,608.
+ * within 20 s. For 20 s after frequent retries, a leader also <em>retains</em> the requests of the
+ * last 500 ms with their results, up to 196,608.
  */
 public final class RetryCache {
   /** The interval at which the owner calls {@link #evictOldGeneration}. */

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once seven IDs of a firm have risen in a row on a shard, the seventh and the further rising
  * ones get no index entry. A <em>span</em> of 56 blocks stores, for each such firm, its highest ID
- * and the blocks that have its IDs, in 16 pages of the block log {@code spans}. A binary search
- * over spans and then blocks finds an ID. After an ID that does not rise, the firm's IDs are
+ * and the blocks that have its IDs, in 16 pages of the block log {@code spans}. An interpolation
+ * search over spans and then blocks finds an ID. After an ID that does not rise, the firm's IDs are
  * indexed until 127 have risen in a row again.
  */
 final class RisingIds {

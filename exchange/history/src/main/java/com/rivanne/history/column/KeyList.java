@@ -1,11 +1,10 @@
 package com.rivanne.history.column;
 
-import org.agrona.collections.LongArrayList;
-import org.agrona.collections.IntArrayList;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
-import java.util.function.Predicate;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The firms and client order IDs that {@link KeyPacker} packed, in one or more consecutive parts.

@@ -2,11 +2,10 @@ package com.rivanne.history.column;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.LittleEndian;
-import com.rivanne.protocol.ClientOrderId;
 
 /**
- * Holds the suffixes of a {@link KeyList}'s texts, which a column has with eight characters
- * in each word. Reusable and not thread-safe.
+ * Holds the suffixes of a {@link KeyList}'s texts, which a column has with eight characters in each
+ * word. Reusable and not thread-safe.
  */
 final class SuffixReader {
   // Empty once it has been decoded.

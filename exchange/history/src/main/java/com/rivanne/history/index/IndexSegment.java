@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class IndexSegment {
   private static final FileFormat FORMAT = new FileFormat("RVID", 1);
 
-
   private final Directory directory;
   private final HistoryLayout layout;
   private final SegmentId id;
