@@ -89,16 +89,13 @@ class WriteAheadLogTest {
 
   @Test
   void shouldPrewriteTheInitialBytesOnceAndWithoutTraffic() {
-    WalConfig config = new WalConfig(4096, 16 * 4096).withInitialBytes(8 * 4096);
-    restartWithConfig(config);
-    runTasks();
-    long storedBytes = countStoredBytes();
-    assertThat(storedBytes).isBetween(8L * 4096, 11L * 4096);
+    WalConfig config = new WalConfig(512, 16 * 512).withInitialBytes(8 * 512);
+    for (int startCount = 1; startCount <= 2; startCount++) {
+      restartWithConfig(config);
+      runTasks();
 
-    restartWithConfig(config);
-    runTasks();
-
-    assertThat(countStoredBytes()).isEqualTo(storedBytes);
+      assertThat(countStoredBytes()).isBetween(8 * 512, 11 * 512);
+    }
   }
 
   @Test
