@@ -277,6 +277,34 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /v1/credit:
+    get:
+      operationId: readCreditUsage
+      summary: Read what the firm uses of its credit limits
+      description: It reflects every request that was acknowledged before, and needs every shard.
+      parameters:
+        - $ref: "#/components/parameters/firm"
+      responses:
+        "200":
+          description: The usage. For a firm without a limit, every other field than `firm` is null.
+          content: { application/json: { schema: { $ref: "#/components/schemas/CreditUsage" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /v1/credit/warnings:
+    get:
+      operationId: listCreditWarnings
+      summary: List the credential's firms that use more than 80% of a credit limit
+      responses:
+        "200":
+          description: The ledger's latest count.
+          content: { application/json: { schema: { $ref: "#/components/schemas/CreditWarnings" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /v1/trading-day:
     get:
       operationId: getTradingDay
@@ -695,6 +723,31 @@ components:
               phase: { type: string, enum: [opening_auction, trading, closing_auction, closed] }
               time: { type: string, format: date-time }
               local_time: { type: string }
+
+    CreditUsage:
+      type: object
+      required:
+        [firm, gross_exposure, max_gross_exposure, net_exposure, max_net_exposure, long_exposure, short_exposure, used_percent]
+      properties:
+        firm: { $ref: "#/components/schemas/Firm" }
+        gross_exposure: { type: [string, "null"], description: The day's purchases and sales plus open orders. }
+        max_gross_exposure: { type: [string, "null"] }
+        net_exposure: { type: [string, "null"], description: The higher of the long and the short exposure. }
+        max_net_exposure: { type: [string, "null"] }
+        long_exposure: { type: [string, "null"], description: Purchases less sales plus open buys. }
+        short_exposure: { type: [string, "null"], description: Sales less purchases plus open sells. }
+        used_percent: { type: [string, "null"], description: The higher of the two limits' shares. }
+
+    CreditWarnings:
+      type: object
+      required: [firms, firm_count, stale_shards]
+      properties:
+        firms:
+          type: array
+          description: The 1,000 with the highest `used_percent`, from the highest.
+          items: { $ref: "#/components/schemas/CreditUsage" }
+        firm_count: { $ref: "#/components/schemas/Count" }
+        stale_shards: { type: array, items: { type: integer }, description: Their parts may be outdated. }
 
     Credential:
       type: object

@@ -104,6 +104,18 @@ test("shows the phases and an auction's indicative price", async () => {
   await page.close();
 });
 
+test("lists the firms above 80% of a credit limit", async () => {
+  runCommand("firm limit 7-8 --max-gross-exposure 1000");
+  for (const terms of ["7 --quantity 850", "8 --quantity 800"]) {
+    runCommand(`order submit --instrument RV0004 --side buy --price 1 --client-order-id c --firm ${terms}`);
+  }
+  const page = await openPage(signInUrl.href);
+  await waitForText(page, "#credit-result h3", "1 firm above 80% of a limit");
+  await waitForText(page, "#credit-result tr", "785.00850.00001,000.0000850.0000");
+  await saveScreenshot(page, "credit");
+  await page.close();
+});
+
 test("shows a healthy cluster, and looks up a firm and an order", async () => {
   const page = await openPage(signInUrl.href);
   await waitForText(page, "#health", "Healthy");

@@ -47,7 +47,11 @@
  * @property {{from_epoch: number, to_epoch: number, lines: Row[]}} statement
  * @property {{fills: Row[], busts: Row[], next_cursor: string, has_more: boolean}} fills
  *
- * @typedef {OtherResources & {"orders/live": {orders: Row[]}}} Resources
+ * @typedef {{firms: Row[], firm_count: number, stale_shards: number[]}} CreditWarnings
+ *
+ * @typedef {{"orders/live": {orders: Row[]}, "credit/warnings": CreditWarnings}} NestedResources
+ *
+ * @typedef {OtherResources & NestedResources} Resources
  */
 
 const TOKEN_KEY = "rivanne-token";

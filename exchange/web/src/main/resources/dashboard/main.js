@@ -2,6 +2,7 @@
 
 import { ApiError, fetchResource, getToken, setToken } from "./api.js";
 import { ClusterView, renderHealth, renderProblems } from "./cluster.js";
+import { pollCredit } from "./credit.js";
 import { getElement, handleSubmit } from "./dom.js";
 import { runLookup } from "./lookup.js";
 import { pollMarket, updateInstruments } from "./market.js";
@@ -25,6 +26,7 @@ async function pollGateway() {
       showPage(false);
       getElement("lookup-result").replaceChildren();
       getElement("market-result").replaceChildren();
+      getElement("credit-result").replaceChildren();
       getElement("sign-in-error").textContent = error.message;
       return;
     }
@@ -53,7 +55,7 @@ async function updateClusterView() {
 }
 
 /**
- * A firm's credential may not read the status, so it gets only the lookup and the market.
+ * A firm's credential may not read the status, so it gets only the lookup, the market and its credit.
  *
  * @returns {Promise<void>}
  */
@@ -99,5 +101,5 @@ if (getToken() === "") {
   showPage(false);
 } else {
   await pollGateway();
-  await pollMarket();
+  await Promise.all([pollMarket(), pollCredit()]);
 }

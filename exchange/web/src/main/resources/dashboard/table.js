@@ -16,6 +16,11 @@ const NUMBER_COLUMNS = new Set([
   "reference_price",
   "opening_price",
   "closing_price",
+  "used_percent",
+  "gross_exposure",
+  "max_gross_exposure",
+  "net_exposure",
+  "max_net_exposure",
 ]);
 
 /**

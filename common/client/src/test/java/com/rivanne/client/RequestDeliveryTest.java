@@ -77,6 +77,24 @@ class RequestDeliveryTest {
   }
 
   @Test
+  void shouldRepeatOnlyTheLatestRequestOfAShardWhileItsCreditIsPending() {
+    RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
+    venue.refusalPolicy = request -> request.hasTerms() ? Reason.CREDIT_PENDING : Reason.NONE;
+    var overtaken = client.submitRequest(ORDER);
+    fixture.runForMs(200);
+    assertThat(overtaken).isNotDone();
+
+    var cancel = client.submitRequest(Request.createCancel(1, "cancel", "AAA", "other"));
+    assertThat(fixture.awaitValue(cancel).getStatus().isFinal()).isTrue();
+    assertThat(overtaken.join().reason()).isEqualTo(Reason.CREDIT_PENDING);
+
+    var repeated = client.submitRequest(ORDER);
+    fixture.runForMs(200);
+    venue.refusalPolicy = _ -> Reason.NONE;
+    assertThat(fixture.awaitValue(repeated).isAccepted()).isTrue();
+  }
+
+  @Test
   void shouldReportUnavailableForARequestThatWasNeverSent() {
     RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
     venue.killGateways();

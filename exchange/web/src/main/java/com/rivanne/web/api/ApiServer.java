@@ -83,6 +83,9 @@ public final class ApiServer {
     addOperation("GET", "/v1/instruments", instruments::listInstruments);
     addOperation("GET", "/v1/instruments/changes", instruments::listChanges);
     addOperation("GET", "/v1/schedule", instruments::describeSchedule);
+    CreditRoutes credit = new CreditRoutes(peers);
+    addOperation("GET", "/v1/credit", credit::readUsage);
+    addOperation("GET", "/v1/credit/warnings", credit::listWarnings);
     addOperation("GET", "/v1/trading-day", (_, fields) -> describeTradingDay(fields));
     addOperation("GET", "/v1/history", this::describeHistory);
     addOperation("GET", "/v1/credential", ApiServer::describeCredential);

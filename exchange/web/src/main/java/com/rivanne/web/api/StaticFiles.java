@@ -17,6 +17,7 @@ final class StaticFiles {
           "api.js",
           "chart.js",
           "cluster.js",
+          "credit.js",
           "dom.js",
           "events.js",
           "fills.js",

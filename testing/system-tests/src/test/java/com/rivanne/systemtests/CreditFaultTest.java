@@ -1,0 +1,121 @@
+package com.rivanne.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.client.Request;
+import com.rivanne.client.Result;
+import com.rivanne.client.RivanneClient;
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
+import com.rivanne.orchestration.temporary.TemporaryCluster;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A firm that sends far more than its credit limit to every shard while nodes fail. */
+class CreditFaultTest extends ClusterFixture {
+  private static final BigDecimal PRICE = new BigDecimal("0.01");
+  private static final long LIMIT = 6400;
+  private static final long DEFAULT_CAP = LIMIT / 16;
+  // A fill does not change the gross exposure of a buy at the lowest price.
+  private static final long ORDER_VALUE = 100;
+
+  private int firm = FIRM_COUNT;
+  private int orderCount;
+
+  @Override
+  TemporaryCluster createCluster(Path parentDirectory) throws IOException {
+    return new TemporaryCluster(parentDirectory, createDeployment(3), TemporaryCluster.Links.DIRECT);
+  }
+
+  @Test
+  void shouldHoldTheBoundWhileLeadersAreKilledAndAfterARestart() throws Exception {
+    long bound = addLimitedFirm();
+    List<NodeConfig> leaders =
+        List.of(
+            waitForLeader(ClusterConfig.LEDGER_GROUP_ID, List.of()).findLeader().orElseThrow(),
+            waitForLeader(0, List.of()).findLeader().orElseThrow());
+    long acceptedValue;
+
+    List<CompletableFuture<Result>> results = sendToEveryShard(client, 20);
+    try (var _ = stopNodes(ProcessFault.KILL, leaders)) {
+      results.addAll(sendToEveryShard(client, 20));
+      acceptedValue = sumAcceptedValue(results);
+    }
+    stopNodes(ProcessFault.KILL, cluster.getConfig().nodes()).close();
+    cluster.startUntilReady();
+
+    assertThat(acceptedValue).isBetween(LIMIT, bound);
+    assertThat(sumAcceptedValue(sendToEveryShard(client, 1))).isZero();
+    assertUsage(acceptedValue);
+  }
+
+  @Test
+  void shouldAcceptOnlyTheCapsAndEveryCancelWhileTheLedgerCannotCount() throws Exception {
+    long bound = addLimitedFirm();
+    RivanneClient trader = connectNonRetryingClient(getNodes(Role.GATEWAY));
+    List<Request> accepted = new ArrayList<>();
+
+    try (var _ = stopNodes(ProcessFault.PAUSE, getNodes(Role.LEDGER))) {
+      sendToEveryShard(trader, 10).stream()
+          .map(CompletableFuture::join)
+          .filter(Result::isAccepted)
+          .forEach(result -> accepted.add(result.request()));
+      assertThat(accepted.size() * ORDER_VALUE).isPositive().isLessThanOrEqualTo(bound - LIMIT);
+      for (Request order : accepted) {
+        assertThat(trader.submitRequest(ProbeOrders.createCancel(order)).join().reason())
+            .isIn(Reason.NONE, Reason.ORDER_NOT_LIVE);
+      }
+    }
+
+    assertUsage(client.queryCreditUsage(firm).join().orElseThrow().grossExposure().longValue());
+  }
+
+  /** Returns the bound that the command prints. */
+  private long addLimitedFirm() throws IOException {
+    commands.runInProcess("firm add --timeout 120", ++firm).assertSuccess();
+    client.confirmListing().join();
+    CsvRow bound =
+        commands
+            .runInProcess("firm limit --timeout 120 --format csv --max-gross-exposure", LIMIT, firm)
+            .assertSuccess()
+            .parseCsv()
+            .getLast();
+    assertThat(bound.getText("control")).isEqualTo("gross_exposure_bound");
+    assertThat(bound.getDecimal("value").longValueExact()).isEqualTo(LIMIT + SHARD_COUNT * DEFAULT_CAP);
+    return bound.getDecimal("value").longValueExact();
+  }
+
+  private List<CompletableFuture<Result>> sendToEveryShard(RivanneClient trader, int countPerShard) {
+    List<CompletableFuture<Result>> results = new ArrayList<>();
+    IntStream.range(0, countPerShard * SHARD_COUNT)
+        .mapToObj(index -> String.format(Locale.ROOT, "RV%04d", 1 + index % SHARD_COUNT))
+        .map(symbol -> Request.createLimitOrder(firm, "c" + ++orderCount, symbol, Side.BUY, PRICE, 100 * ORDER_VALUE))
+        .forEach(order -> results.add(trader.submitRequest(order)));
+    return results;
+  }
+
+  private static long sumAcceptedValue(List<CompletableFuture<Result>> results) {
+    List<Reason> reasons = results.stream().map(result -> result.join().reason()).toList();
+    assertThat(reasons).isSubsetOf(Reason.NONE, Reason.CREDIT_LIMIT);
+    return ORDER_VALUE * reasons.stream().filter(Reason.NONE::equals).count();
+  }
+
+  private void assertUsage(long grossExposure) throws InterruptedException {
+    assertThat(client.queryCreditUsage(firm).join().orElseThrow().grossExposure())
+        .isEqualByComparingTo(BigDecimal.valueOf(grossExposure));
+    Polling.waitForValue(
+        "the ledger has the same usage",
+        () -> commands.runInProcess("firm usage --format csv", firm).stdout(),
+        usage -> usage.contains("\n" + firm + "," + grossExposure + "."));
+  }
+}
