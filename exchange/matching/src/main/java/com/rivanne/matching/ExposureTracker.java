@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -34,9 +35,10 @@ final class ExposureTracker {
 
   private final Markets markets;
   private final OrderStore orders;
-  private final TradedValues tradedValues = new TradedValues();
+  
   private final ShardCredit credit = new ShardCredit();
   private final ExposureTable table = credit.getTable();
+ private final TradedValues tradedValues = credit.getTradedValues();
   // By instrument and order ID, the prices of the orders that count above their limit price.
   private final Int2ObjectHashMap<Long2LongHashMap> auctionPrices = new Int2ObjectHashMap<>();
 
@@ -62,7 +64,7 @@ final class ExposureTracker {
 
   /** Applies {@code limits} to those of {@code firms} that the shard lists. */
   void setLimits(CreditLimits limits, FirmSet firms) {
-    credit.setLimits(limits, firms.limitTo(markets.getConfig().firmCount()), this::loadExposures);
+    credit.setLimits(limits, firms.limitTo(markets.getConfig().firmCount()), this::loadOrders);
   }
 
   /** Call once the shard lists more than {@code previousFirmCount} firms. */
@@ -75,7 +77,7 @@ final class ExposureTracker {
 
   /** Call once every order of the day has expired. */
   void startDay() {
-    tradedValues.clearValues();
+    
     auctionPrices.clear();
     credit.startDay();
   }
@@ -104,13 +106,10 @@ final class ExposureTracker {
     }
   }
 
-  /** Records a fill at the limit price of the order that rested on {@code restingSide}. */
-  void addFill(int buyFirm, int sellFirm, int restingSide, long value) {
+  /** Records a fill at the limit price of the order that rested. */
+ void addFill(OrderRequest incoming, int buyFirm, int sellFirm, long value) {
     tradedValues.addFill(buyFirm, sellFirm, value);
-    if (!table.isEmpty()) {
-      table.changeExposures(buyFirm, BUY, -value & (restingSide - 1), value);
-      table.changeExposures(sellFirm, SELL, -value & -restingSide, value);
-    }
+    table.changeCommittedValue(incoming.getFirm(), incoming.getSideCode(), value);
   }
 
   void addAuctionFill(int buyOrder, int sellOrder, long price, long quantity) {
@@ -123,8 +122,8 @@ final class ExposureTracker {
 
   /** Takes a busted fill of the open day out of both firms' exposures. */
   void reverseFill(int buyFirm, int sellFirm, long value) {
-    table.changeExposures(buyFirm, BUY, 0, -tradedValues.subtractValue(buyFirm, BUY, value));
-    table.changeExposures(sellFirm, SELL, 0, -tradedValues.subtractValue(sellFirm, SELL, value));
+    tradedValues.subtractValue(buyFirm, BUY, value);
+    tradedValues.subtractValue(sellFirm, SELL, value);
   }
 
   /**
@@ -181,11 +180,8 @@ final class ExposureTracker {
     }
   }
 
-  private void loadExposures(BitSet firms) {
-    for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
-      table.changeExposures(firm, BUY, 0, tradedValues.getValue(firm, BUY));
-      table.changeExposures(firm, SELL, 0, tradedValues.getValue(firm, SELL));
-    }
+  private void loadOrders(BitSet firms) {
+    
     for (int order = 0; order < orders.getHandleLimit(); order++) {
       if (orders.isLive(order) && firms.get(orders.getFirm(order))) {
         addOrder(order, markets.getBook(orders.getInstrumentId(order)));
@@ -221,10 +217,10 @@ final class ExposureTracker {
 
   private void fillAuctionOrder(int order, int side, long price, long quantity) {
     long countedValue = computeValue(getCountedPrice(order), quantity);
-    table.changeExposures(orders.getFirm(order), side, -countedValue, price * quantity);
+    table.changeCommittedValue(orders.getFirm(order), side, price * quantity - countedValue);
   }
 
   private void changeOpenValue(int order, long change) {
-    table.changeExposures(orders.getFirm(order), orders.getSide(order).getCode(), change, 0);
+    table.changeCommittedValue(orders.getFirm(order), orders.getSide(order).getCode(), change);
   }
 }

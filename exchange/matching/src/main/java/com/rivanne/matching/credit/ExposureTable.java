@@ -28,15 +28,17 @@ public final class ExposureTable {
   static final int CAP = 3 * EXPOSURE_COUNT;
   private static final int WORD_COUNT = CAP + 2;
 
-  // A page has the firms of one word of a bitmap.
-  private static final int PAGE_SHIFT = 6;
+  // Pages are few, so that their headers stay in the CPU cache.
+  private static final int PAGE_SHIFT = 11;
   private static final int PAGE_WORDS = WORD_COUNT << PAGE_SHIFT;
   private static final long[] NO_PAGE = {};
+  private static final int LIMITED_BITS = 0;
+  // The firms whose exposures may differ from the reported ones.
+  private static final int CHANGED_BITS = 1;
 
   private long[][] pages = {};
-  private long[] limitedBits = {};
-  // The firms whose exposures may differ from the reported ones.
-  private long[] changedBits = {};
+  // Both bitmaps, with a word of each for 64 firms.
+  private long[] bitmaps = {};
   private int pageCount;
 
   // Only written, so that the compiler cannot remove the loads.
@@ -50,8 +52,8 @@ public final class ExposureTable {
 
   /** Accepts any number, also one that is no firm's. */
   public boolean isLimited(int firm) {
-    int index = firm >>> PAGE_SHIFT;
-    return index < limitedBits.length && ((limitedBits[index] >>> firm) & 1) != 0;
+    int index = getBitmapIndex(firm, LIMITED_BITS);
+ return index < bitmaps.length && ((bitmaps[index] >>> firm) & 1) != 0;
   }
 
   /** Returns whether an order that adds {@code value} leaves a limited firm within its ceilings. */
@@ -63,24 +65,40 @@ public final class ExposureTable {
     return value <= Math.min(grossRoom, netRoom);
   }
 
-  /**
-   * Changes the exposures of {@code firm}, if it is limited.
-   *
-   * @param openChange the change in the value of its open orders on {@code side}
-   * @param tradedChange the change in the value that it has traded on that side
-   */
-  public void changeExposures(int firm, int side, long openChange, long tradedChange) {
-    if (!isLimited(firm)) {
-      return;
+  /** Changes the value of the fills and open orders of {@code firm} on one side, if it is limited. */
+  public void changeCommittedValue(int firm, int side, long change) {
+    if (isLimited(firm)) {
+      long[] page = getPage(firm);
+      int offset = getOffset(firm) + CURRENT;
+      if (page[offset + GROSS] < SATURATED) {
+        page[offset + GROSS] += change;
+        page[offset + NET + side] += change;
+      }
+      markChanged(firm);
     }
-    long[] page = getPage(firm);
-    int offset = getOffset(firm) + CURRENT;
-    if (page[offset + GROSS] < SATURATED) {
-      page[offset + GROSS] += openChange + tradedChange;
-      page[offset + NET + side] += openChange + tradedChange;
-      page[offset + NET + (side ^ 1)] -= tradedChange;
+  }
+
+  /** Offsets the other side's net exposure by a change in what {@code firm} has traded on one. */
+  void changeTradedValue(int firm, int side, long change) {
+    if (isLimited(firm)) {
+      // This can overflow only in a frozen record, whose net exposures are not read.
+      getPage(firm)[getOffset(firm) + CURRENT + NET + (side ^ 1)] -= change;
+      markChanged(firm);
     }
-    markChanged(firm);
+  }
+
+  /** Reads whole records into the CPU cache, and returns the firm that follows them or -1. */
+  int preloadRecords(BitSet firms, int firstFirm, int maxCount) {
+    long sum = 0;
+    int firm = firstFirm;
+    for (int count = 0; count < maxCount && firm >= 0; count++) {
+      long[] page = getPage(firm);
+      int offset = getOffset(firm);
+      sum += page[offset] + page[offset + REPORTED] + page[offset + WORD_COUNT - 1];
+      firm = firms.nextSetBit(firm + 1);
+    }
+    loadSink = sum;
+    return firm;
   }
 
   /** Reads the records of the first {@code count} requests into the CPU cache. */
@@ -121,32 +139,32 @@ public final class ExposureTable {
   /** Starts or ends the tracking of {@code firm}, and sets its exposures to zero. */
   void setLimited(int firm, boolean limited) {
     createPage(firm);
-    int index = firm >>> PAGE_SHIFT;
-    limitedBits[index] =
-        limited ? limitedBits[index] | 1L << firm : limitedBits[index] & ~(1L << firm);
+    int index = getBitmapIndex(firm, LIMITED_BITS);
+    bitmaps[index] = limited ? bitmaps[index] | (1L << firm) : bitmaps[index] & ~(1L << firm);
     int offset = getOffset(firm) + CURRENT;
-    Arrays.fill(pages[index], offset, offset + EXPOSURE_COUNT, 0);
+    Arrays.fill(getPage(firm), offset, offset + EXPOSURE_COUNT, 0);
     markChanged(firm);
   }
 
   void markChanged(int firm) {
-    changedBits[firm >>> PAGE_SHIFT] |= 1L << firm;
+    bitmaps[getBitmapIndex(firm, CHANGED_BITS)] |= 1L << firm;
   }
 
   BitSet listLimitedFirms() {
-    return BitSet.valueOf(limitedBits);
+    return copyBitmap(LIMITED_BITS);
   }
 
   BitSet takeChangedFirms() {
-    BitSet firms = BitSet.valueOf(changedBits);
-    Arrays.fill(changedBits, 0);
+    BitSet firms = copyBitmap(CHANGED_BITS);
+ for (int index = CHANGED_BITS; index < bitmaps.length; index += 2) {
+ bitmaps[index] = 0;
+ }
     return firms;
   }
 
   void removeAllRecords() {
     pages = new long[0][];
-    limitedBits = new long[0];
-    changedBits = new long[0];
+    bitmaps = new long[0];
     pageCount = 0;
   }
 
@@ -154,8 +172,7 @@ public final class ExposureTable {
   Consumer<ByteWriter> captureState() {
     ExposureTable copy = new ExposureTable();
     copy.pages = Arrays.stream(pages).map(long[]::clone).toArray(long[][]::new);
-    copy.limitedBits = limitedBits.clone();
-    copy.changedBits = changedBits.clone();
+    copy.bitmaps = bitmaps.clone();
     return copy::writeTo;
   }
 
@@ -173,13 +190,13 @@ public final class ExposureTable {
       }
       System.arraycopy(page, offset, previous, 0, WORD_COUNT);
     }
-    Arrays.fill(changedBits, 0);
+    takeChangedFirms();
     changedFirms.streamFirms().forEach(this::markChanged);
   }
 
   private void writeTo(ByteWriter writer) {
     FirmSet limitedFirms = FirmSet.of(listLimitedFirms().stream().toArray());
-    FirmSet changedFirms = FirmSet.of(BitSet.valueOf(changedBits).stream().toArray());
+    FirmSet changedFirms = FirmSet.of(copyBitmap(CHANGED_BITS).stream().toArray());
     limitedFirms.writeTo(writer);
     changedFirms.writeTo(writer);
     long[] previous = new long[WORD_COUNT];
@@ -207,14 +224,23 @@ public final class ExposureTable {
     return CAP + Math.min(exposure, NET);
   }
 
+  private static int getBitmapIndex(int firm, int bitmap) {
+    return 2 * (firm >>> 6) + bitmap;
+  }
+
+  private BitSet copyBitmap(int bitmap) {
+    long[] words = new long[bitmaps.length / 2];
+    Arrays.setAll(words, index -> bitmaps[2 * index + bitmap]);
+    return BitSet.valueOf(words);
+  }
+
   private void createPage(int firm) {
     int index = firm >>> PAGE_SHIFT;
     if (index >= pages.length) {
       int oldLength = pages.length;
-      pages = Arrays.copyOf(pages, index + index / 8 + 1);
+      pages = Arrays.copyOf(pages, index + 1);
       Arrays.fill(pages, oldLength, pages.length, NO_PAGE);
-      limitedBits = Arrays.copyOf(limitedBits, pages.length);
-      changedBits = Arrays.copyOf(changedBits, pages.length);
+      bitmaps = Arrays.copyOf(bitmaps, getBitmapIndex(pages.length << PAGE_SHIFT, 0));
     }
     if (pages[index].length == 0) {
       pages[index] = new long[PAGE_WORDS];

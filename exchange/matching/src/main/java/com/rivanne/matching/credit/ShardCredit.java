@@ -43,9 +43,11 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCredit {
   // The cap of an exposure without a limit.
   private static final long NO_CAP = 2 * SATURATED;
+ private static final int PRELOADED_FIRM_COUNT = 64;
 
   private final ExposureTable table = new ExposureTable();
-  private final VenueTotals totals = new VenueTotals();
+  private final TradedValues tradedValues = new TradedValues(table);
+ private final VenueTotals totals = new VenueTotals();
   private final Reservations reservations = new Reservations();
   private final ExposureRows changeRows = new ExposureRows();
   private final ExposureRows requestRows = new ExposureRows();
@@ -54,7 +56,9 @@ public final class ShardCredit {
   private boolean limitsReported;
   // The firms that have got their first limit since the latest report.
   private final BitSet unreportedFirms = new BitSet();
-  private @Nullable ExposureReport report;
+  // The firms whose latest reported exposures, or limits, no count has confirmed yet.
+ private final BitSet unconfirmedFirms = new BitSet();
+ private @Nullable ExposureReport report;
   private boolean capsRenewed;
   private long renewalCount;
 
@@ -62,7 +66,11 @@ public final class ShardCredit {
     return table;
   }
 
-  public CreditLimits getLimits() {
+  public TradedValues getTradedValues() {
+ return tradedValues;
+ }
+
+ public CreditLimits getLimits() {
     return limits;
   }
 
@@ -77,6 +85,7 @@ public final class ShardCredit {
   }
 
   public FirmExposure describeFirm(int firm) {
+ tradedValues.addPendingFills();
     return table.isLimited(firm)
         ? new FirmExposure(
             table.getExposure(firm, GROSS),
@@ -92,7 +101,7 @@ public final class ShardCredit {
    * it if the result is {@link Reason#NONE}.
    */
   public Reason admitIncrease(int firm, int side, long value) {
-    if (table.admitsIncrease(firm, side, value)) {
+    if (table.admitsIncrease(firm, side, value) || admitsAfterUpdate(firm, side, value)) {
       if (reservations.onOrderAccepted(firm, side, value)) {
         table.markChanged(firm);
       }
@@ -108,9 +117,10 @@ public final class ShardCredit {
   /**
    * Applies {@code newLimits} to {@code firms}.
    *
-   * @param exposureLoader adds to the table what the firms that had no limit have traded and hold
+   * @param orderLoader adds to the table the open orders of the firms that had no limit
    */
-  public void setLimits(CreditLimits newLimits, FirmSet firms, Consumer<BitSet> exposureLoader) {
+  public void setLimits(CreditLimits newLimits, FirmSet firms, Consumer<BitSet> orderLoader) {
+ tradedValues.addPendingFills();
     limits = newLimits;
     limitsReported = false;
     if (limits.isEmpty()) {
@@ -129,7 +139,8 @@ public final class ShardCredit {
       }
     }
     if (!addedFirms.isEmpty()) {
-      exposureLoader.accept(addedFirms);
+      addedFirms.stream().forEach(tradedValues::loadExposures);
+ orderLoader.accept(addedFirms);
       unreportedFirms.or(addedFirms);
     }
     for (int firm : changedFirms) {
@@ -142,7 +153,8 @@ public final class ShardCredit {
   /** Call once every order of the day has expired. */
   public void startDay() {
     FirmSet limitedFirms = FirmSet.of(table.listLimitedFirms().stream().toArray());
-    clearCounts();
+    tradedValues.clearValues();
+ clearCounts();
     setLimits(limits, limitedFirms, _ -> {});
   }
 
@@ -156,7 +168,8 @@ public final class ShardCredit {
         previous != null
             && !count.receipts().isEmpty()
             && count.receipts().getFirst().reportDigest() == previous.digest();
-    BitSet firms = table.takeChangedFirms();
+    tradedValues.addPendingFills();
+ BitSet firms = table.takeChangedFirms();
     if (confirmed) {
       adoptTotals(count, previous != null && previous.full(), firms);
     }
@@ -167,8 +180,12 @@ public final class ShardCredit {
     firms.or(reservations.getFirms());
     reservations.applyCount(
         renewsCaps ? count.receipts().getFirst().grantedFirms() : FirmSet.EMPTY);
-    for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
-      updateFirm(firm, confirmed, renewsCaps && !unreportedFirms.get(firm));
+    unconfirmedFirms.clear();
+    for (int firm = firms.nextSetBit(0); firm >= 0; ) {
+      int endFirm = table.preloadRecords(firms, firm, PRELOADED_FIRM_COUNT);
+      for (; firm != endFirm; firm = firms.nextSetBit(firm + 1)) {
+        updateFirm(firm, confirmed, renewsCaps && !unreportedFirms.get(firm));
+      }
     }
     unreportedFirms.clear();
     capsRenewed = renewsCaps;
@@ -179,10 +196,12 @@ public final class ShardCredit {
 
   /** Returns an encoder of the current state that any thread may run. */
   public Consumer<ByteWriter> captureState() {
-    ByteWriter state = new ByteWriter();
+    tradedValues.addPendingFills();
+ ByteWriter state = new ByteWriter();
     limits.writeTo(state);
     state.writeBoolean(limitsReported);
-    FirmSet.of(unreportedFirms.stream().toArray()).writeTo(state);
+    state.writeByteArray(unreportedFirms.toByteArray());
+ state.writeByteArray(unconfirmedFirms.toByteArray());
     state.writeBoolean(report != null);
     if (report != null) {
       report.writeTo(state);
@@ -198,7 +217,8 @@ public final class ShardCredit {
     table.restoreState(reader);
     limits = CreditLimits.readFrom(reader);
     limitsReported = reader.readBoolean();
-    FirmSet.readFrom(reader).streamFirms().forEach(unreportedFirms::set);
+    unreportedFirms.or(BitSet.valueOf(reader.readByteArray()));
+ unconfirmedFirms.or(BitSet.valueOf(reader.readByteArray()));
     report = reader.readBoolean() ? ExposureReport.readFrom(reader) : null;
     capsRenewed = reader.readBoolean();
     renewalCount = reader.readVarLong();
@@ -211,7 +231,8 @@ public final class ShardCredit {
     totals.removeAllTotals();
     reservations.removeAllReservations();
     unreportedFirms.clear();
-    report = null;
+ unconfirmedFirms.clear();
+ report = null;
   }
 
   private void adoptTotals(CreditCount count, boolean replacesAll, BitSet firms) {
@@ -222,6 +243,33 @@ public final class ShardCredit {
     totals.applyCount(count, publishedFirms);
     publishedFirms.and(table.listLimitedFirms());
     firms.or(publishedFirms);
+  }
+
+  /**
+   * Repeats the test after the work that is put off while it passes: the pending fills, and the
+   * renewal of the cap of a firm that the latest count had no other reason to visit.
+   */
+  private boolean admitsAfterUpdate(int firm, int side, long value) {
+    tradedValues.addPendingFills();
+    if (!table.admitsIncrease(firm, side, value)
+        && capsRenewed
+        && !unconfirmedFirms.get(firm)
+        && totals.findTotal(firm) == null) {
+      long[] page = table.getPage(firm);
+      int offset = ExposureTable.getOffset(firm);
+      for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
+        long ceiling = page[offset + REPORTED + exposure] + page[offset + ExposureTable.getCapWord(exposure)];
+        page[offset + CEILING + exposure] = limitCeiling(firm, exposure, null, ceiling);
+      }
+    }
+    return table.admitsIncrease(firm, side, value);
+  }
+
+  private long limitCeiling(int firm, int exposure, @Nullable Total total, long ceiling) {
+    if (total != null) {
+      return Math.min(ceiling, findLocalLimit(firm, exposure));
+    }
+    return exposure == GROSS ? Math.min(ceiling, SATURATED - 1) : ceiling;
   }
 
   /** Returns whether {@code value} does not fit within the limit, as far as this shard knows. */
@@ -256,8 +304,9 @@ public final class ShardCredit {
       int ceilingWord = offset + CEILING + exposure;
       page[ceilingWord] = added || limit == 0 ? ceiling : Math.min(ceiling, page[ceilingWord]);
       page[offset + ExposureTable.getCapWord(exposure)] = cap;
-    }
-    table.markChanged(firm);
+ }
+ unconfirmedFirms.set(firm);
+ table.markChanged(firm);
   }
 
   /** Sets the ceilings of {@code firm}, and adds its rows to the next report. */
@@ -282,12 +331,7 @@ public final class ShardCredit {
       if (total != null && confirmed) {
         total.setOwnPart(exposure, counted);
       }
-      if (total != null) {
-        ceiling = Math.min(ceiling, findLocalLimit(firm, exposure));
-      } else if (exposure == GROSS) {
-        ceiling = Math.min(ceiling, SATURATED - 1);
-      }
-      page[offset + CEILING + exposure] = ceiling;
+      page[offset + CEILING + exposure] = limitCeiling(firm, exposure, total, ceiling);
       page[offset + REPORTED + exposure] = next;
       row[exposure] = confirmed ? next - previous : next;
       changedBits |= row[exposure];
@@ -300,7 +344,10 @@ public final class ShardCredit {
       requestRows.addRow(firm, row);
     }
     if (unconfirmedBits != 0) {
-      table.markChanged(firm);
+      unconfirmedFirms.set(firm);
+      if (total != null || !renewsCap) {
+        table.markChanged(firm);
+      }
     }
   }
 
