@@ -2,6 +2,8 @@ package com.rivanne.matching;
 
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
+import com.rivanne.cluster.history.BustedFill;
+import java.util.function.IntConsumer;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.codec.ByteReader;
@@ -29,7 +31,7 @@ import org.agrona.collections.Long2LongHashMap;
  * <p>A resting order counts at its limit price. A market order or a sell that enters an auction can
  * trade above that, so it counts at least at the reference price until the auction ends.
  */
-final class ExposureTracker {
+final class ExposureTracker implements ShardCredit.OpenOrders {
   private static final int BUY = Side.BUY.getCode();
   private static final int SELL = Side.SELL.getCode();
 
@@ -41,6 +43,9 @@ final class ExposureTracker {
  private final TradedValues tradedValues = credit.getTradedValues();
   // By instrument and order ID, the prices of the orders that count above their limit price.
   private final Int2ObjectHashMap<Long2LongHashMap> auctionPrices = new Int2ObjectHashMap<>();
+
+  // The last epoch that can have fills from before cluster version 5.
+  private long upgradeEpoch;
 
   ExposureTracker(Markets markets) {
     this.markets = markets;
@@ -64,7 +69,7 @@ final class ExposureTracker {
 
   /** Applies {@code limits} to those of {@code firms} that the shard lists. */
   void setLimits(CreditLimits limits, FirmSet firms) {
-    credit.setLimits(limits, firms.limitTo(markets.getConfig().firmCount()), this::loadOrders);
+    credit.setLimits(limits, firms.limitTo(markets.getConfig().firmCount()), this);
   }
 
   /** Call once the shard lists more than {@code previousFirmCount} firms. */
@@ -121,9 +126,20 @@ final class ExposureTracker {
   }
 
   /** Takes a busted fill of the open day out of both firms' exposures. */
-  void reverseFill(int buyFirm, int sellFirm, long value) {
-    tradedValues.subtractValue(buyFirm, BUY, value);
-    tradedValues.subtractValue(sellFirm, SELL, value);
+  void reverseFill(BustedFill fill) {
+    if (fill.epoch() > upgradeEpoch) {
+      tradedValues.subtractValue(fill.buyer().firm(), BUY, fill.price() * fill.quantity());
+      tradedValues.subtractValue(fill.seller().firm(), SELL, fill.price() * fill.quantity());
+    }
+  }
+
+  /**
+   * Call when cluster version 5 starts in {@code epoch}. An earlier snapshot has no traded values, so
+   * the fills that a replica has replayed must not count either.
+   */
+  void startAfterUpgrade(long epoch) {
+    upgradeEpoch = epoch;
+    credit.startDay();
   }
 
   /**
@@ -157,34 +173,44 @@ final class ExposureTracker {
     return tradedValues.estimateHeapBytes() + table.estimateHeapBytes();
   }
 
-  /** Returns an encoder of the prices of auction orders that any thread may run. */
-  Consumer<ByteWriter> captureAuctionPrices() {
+  /** Returns an encoder of this class's own state that any thread may run. */
+ Consumer<ByteWriter> captureState() {
+ long epoch = upgradeEpoch;
+ Consumer<ByteWriter> header = writer -> writer.writeVarLong(epoch);
     var copies = new TreeMap<Integer, Long2LongHashMap>();
     auctionPrices.forEach((id, prices) -> copies.put(id, new Long2LongHashMap(prices)));
-    return writer ->
-        copies.forEach(
+    return header.andThen(writer -> copies.forEach(
             (instrumentId, prices) ->
                 new TreeMap<>(prices)
                     .forEach(
                         (orderId, price) -> {
                           writer.writeVarInt(instrumentId);
                           writer.writeVarLong(orderId);
-                          writer.writeVarLong(price);
-                        }));
+                          writer.writeVarLong(price); })));
   }
 
   /** Reads to the end of {@code reader}. */
-  void restoreAuctionPrices(ByteReader reader) {
+  void restoreState(ByteReader reader) {
+ upgradeEpoch = reader.readVarLong();
     while (reader.hasRemaining()) {
       putAuctionPrice(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
     }
   }
 
-  private void loadOrders(BitSet firms) {
-    
-    for (int order = 0; order < orders.getHandleLimit(); order++) {
+  @Override
+  public void addOrders(BitSet firms) {
+    visitOrders(firms, order -> addOrder(order, markets.getBook(orders.getInstrumentId(order))));
+  }
+
+  @Override
+  public void removeOrders(BitSet firms) {
+    visitOrders(firms, this::removeOrder);
+  }
+
+  private void visitOrders(BitSet firms, IntConsumer visitor) {
+    for (int order = 0; order < orders.getHandleLimit() && !firms.isEmpty(); order++) {
       if (orders.isLive(order) && firms.get(orders.getFirm(order))) {
-        addOrder(order, markets.getBook(orders.getInstrumentId(order)));
+        visitor.accept(order);
       }
     }
   }

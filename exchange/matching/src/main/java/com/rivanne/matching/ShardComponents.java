@@ -69,10 +69,7 @@ final class ShardComponents {
   void raiseVersion(int clusterVersion) {
     ShardRules previousRules = rules;
     setClusterVersion(Math.max(clusterVersion, previousRules.clusterVersion()));
-    if (previousRules.hasLegacyAdmission()) {
-      // An earlier snapshot has no traded values, so replicas would differ in what they replayed.
-      engine.getExposures().getTradedValues().clearValues();
-    }
+    
     if (!previousRules.hasVersion2State()) {
       commands.getBands().clearLastPrices();
     }
@@ -84,6 +81,7 @@ final class ShardComponents {
         && history.getLastSequence() > 0) {
       TransactTimes transactTimes = history.getDays().getTransactTimes();
       transactTimes.startAfterUpgrade(days.getOpenDay(), history.getTimeUs());
+ engine.getExposures().startAfterUpgrade(epochs.getOpenEpoch());
     }
   }
 

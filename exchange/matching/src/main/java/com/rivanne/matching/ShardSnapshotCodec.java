@@ -78,7 +78,7 @@ final class ShardSnapshotCodec {
         new Section("traded-values", tradedValues::captureState, tradedValues::restoreState),
         new Section("credit", credit::captureState, credit::restoreState),
         new Section(
-            "auction-exposures", exposures::captureAuctionPrices, exposures::restoreAuctionPrices),
+            "exposures", exposures::captureState, exposures::restoreState),
         new Section("clock", shard.clock::captureState, shard.clock::restoreState),
         createEagerSection("hash-key", shard.history::writeHashKey, shard.history::restoreHashKey),
         createEagerSection(

@@ -100,7 +100,7 @@ public final class TradeBuster {
     shard
         .engine
         .getExposures()
-        .reverseFill(fill.buyer().firm(), fill.seller().firm(), fill.price() * fill.quantity());
+        .reverseFill(fill);
     shard.markets.getMarket(fill.instrumentId()).excludeBustedFill(fill.sequence(), busts);
   }
 

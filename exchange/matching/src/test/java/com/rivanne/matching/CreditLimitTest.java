@@ -177,6 +177,18 @@ class CreditLimitTest {
   }
 
   @Test
+  void shouldKeepTheTradedValuesWhileTheLimitIsLifted() {
+    venue.setGrossLimit(1000, DEFAULT_CAP);
+    submitAll(createBuy("a", 3, 100), createSell("o", 2, 100).setFirm(2), createSell("b", 4, 150));
+    venue.storeLimits(FIRM, 0, UNCHANGED, UNCHANGED);
+    submitAll(createBuy("p", 1, 150).setFirm(2), createCancel("x", "a"));
+
+    venue.setGrossLimit(2000, DEFAULT_CAP);
+
+    assertThat(venue.getCounter().describeFirm(1)).isEqualTo(new FirmExposure(800, 50, 400, 2000, 0));
+  }
+
+  @Test
   void shouldValueMarketOrdersAndCrossingSellsAtTheirHighestFillPrice() {
     venue.setGrossLimit(1000, DEFAULT_CAP);
     submitAll(

@@ -78,13 +78,11 @@ public final class ExposureTable {
     }
   }
 
-  /** Offsets the other side's net exposure by a change in what {@code firm} has traded on one. */
+  /** Offsets the other side's net exposure by a change in what a limited firm has traded on one. */
   void changeTradedValue(int firm, int side, long change) {
-    if (isLimited(firm)) {
-      // This can overflow only in a frozen record, whose net exposures are not read.
-      getPage(firm)[getOffset(firm) + CURRENT + NET + (side ^ 1)] -= change;
-      markChanged(firm);
-    }
+    // This can overflow only in a frozen record, whose net exposures are not read.
+ getPage(firm)[getOffset(firm) + CURRENT + NET + (side ^ 1)] -= change;
+ markChanged(firm);
   }
 
   /** Reads whole records into the CPU cache, and returns the firm that follows them or -1. */

@@ -114,48 +114,55 @@ public final class ShardCredit {
     return Reason.CREDIT_PENDING;
   }
 
-  /**
-   * Applies {@code newLimits} to {@code firms}.
-   *
-   * @param orderLoader adds to the table the open orders of the firms that had no limit
-   */
-  public void setLimits(CreditLimits newLimits, FirmSet firms, Consumer<BitSet> orderLoader) {
- tradedValues.addPendingFills();
+  /** The resting orders of a shard. */
+  public interface OpenOrders {
+    /** Adds the orders of {@code firms} to their records. */
+    void addOrders(BitSet firms);
+
+    /** Takes the orders of {@code firms} out of their records. */
+    void removeOrders(BitSet firms);
+  }
+
+  /** Applies {@code newLimits}, which differ from the current ones only for {@code firms}. */
+  public void setLimits(CreditLimits newLimits, FirmSet firms, OpenOrders orders) {
+    tradedValues.addPendingFills();
     limits = newLimits;
     limitsReported = false;
+    BitSet changedFirms = toBitSet(firms);
+    BitSet limitedFirms = toBitSet(limits.listLimitedFirms());
+    BitSet liftedFirms = table.listLimitedFirms();
+    liftedFirms.andNot(limitedFirms);
+    orders.removeOrders(liftedFirms);
+    for (int firm : liftedFirms.stream().toArray()) {
+      tradedValues.takeFromTable(firm);
+      table.setLimited(firm, false);
+      reservations.removeReservation(firm);
+    }
     if (limits.isEmpty()) {
       clearCounts();
       return;
     }
-    FirmSet limitedFirms = limits.listLimitedFirms();
-    BitSet addedFirms = new BitSet();
-    int[] changedFirms = firms.streamFirms().toArray();
-    for (int firm : changedFirms) {
-      boolean limited = limitedFirms.contains(firm);
-      if (limited != table.isLimited(firm)) {
-        table.setLimited(firm, limited);
-        reservations.removeReservation(firm);
-        addedFirms.set(firm, limited);
-      }
+    changedFirms.and(limitedFirms);
+    BitSet addedFirms = (BitSet) changedFirms.clone();
+    addedFirms.andNot(table.listLimitedFirms());
+    for (int firm : addedFirms.stream().toArray()) {
+      table.setLimited(firm, true);
+      tradedValues.moveToTable(firm);
     }
-    if (!addedFirms.isEmpty()) {
-      addedFirms.stream().forEach(tradedValues::loadExposures);
- orderLoader.accept(addedFirms);
-      unreportedFirms.or(addedFirms);
-    }
-    for (int firm : changedFirms) {
-      if (table.isLimited(firm)) {
-        setCaps(firm, addedFirms.get(firm));
-      }
-    }
+    orders.addOrders(addedFirms);
+    unreportedFirms.or(addedFirms);
+    changedFirms.stream().forEach(firm -> setCaps(firm, addedFirms.get(firm)));
   }
 
-  /** Call once every order of the day has expired. */
+  /** Sets every exposure to zero. No limited firm may have an open order. */
   public void startDay() {
-    FirmSet limitedFirms = FirmSet.of(table.listLimitedFirms().stream().toArray());
+    BitSet limitedFirms = table.listLimitedFirms();
     tradedValues.clearValues();
- clearCounts();
-    setLimits(limits, limitedFirms, _ -> {});
+    clearCounts();
+    for (int firm : limitedFirms.stream().toArray()) {
+      table.setLimited(firm, true);
+      setCaps(firm, /* added= */ true);
+    }
   }
 
   /** Applies a count that has at most one receipt. A repeat of the latest count has no effect. */
@@ -224,6 +231,14 @@ public final class ShardCredit {
     renewalCount = reader.readVarLong();
     totals.restoreState(reader);
     reservations.restoreState(reader);
+  }
+
+  private static BitSet toBitSet(FirmSet firms) {
+    BitSet bits = new BitSet();
+    for (int range = 0; range < firms.getRangeCount(); range++) {
+      bits.set(firms.getFirstFirm(range), firms.getLastFirm(range) + 1);
+    }
+    return bits;
   }
 
   private void clearCounts() {

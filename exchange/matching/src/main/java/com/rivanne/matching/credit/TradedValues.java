@@ -1,5 +1,7 @@
 package com.rivanne.matching.credit;
 
+import static com.rivanne.cluster.credit.ExposureRows.GROSS;
+import static com.rivanne.cluster.credit.ExposureRows.NET;
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
 import com.rivanne.codec.ByteReader;
@@ -8,7 +10,8 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * What each firm has bought and sold on one shard on the open day, so that a limit that is set later
+ * Records what each firm has bought and sold on one shard on the open day: in the {@link
+ * ExposureTable} while the firm has a limit, and otherwise here, so that a limit that is set later
  * covers it. Not thread-safe.
  *
  * <p>Fills are added in large groups, whose cache misses overlap and repeat. Until then the {@link
@@ -42,31 +45,31 @@ public final class TradedValues {
     }
   }
 
-  /** Gives the table what {@code firm} has traded. Its record must be new, and no fill pending. */
-  void loadExposures(int firm) {
-    for (int side = 0; side < 2; side++) {
-      changeExposures(firm, side, getValue(firm, side));
+  /** Takes back what {@code firm} has traded on {@code side} in one fill. */
+  public void subtractValue(int firm, int side, long value) {
+    addPendingFills();
+    table.changeCommittedValue(firm, side, -value);
+    addValue(firm, side, -value);
+  }
+
+  /** Moves the values of {@code firm} to its new record. No fill may be pending. */
+  void moveToTable(int firm) {
+    for (int side = 0; side < 2 && 2 * firm < sums.length; side++) {
+      table.changeCommittedValue(firm, side, sums[2 * firm + side]);
+      table.changeTradedValue(firm, side, sums[2 * firm + side]);
+      sums[2 * firm + side] = 0;
     }
   }
 
-  private long getValue(int firm, int side) {
-    addPendingFills();
-    return 2 * firm < sums.length ? sums[2 * firm + side] : 0;
+  /** Takes the values of {@code firm} from its record, which must have no open order left. */
+  void takeFromTable(int firm) {
+    long gross = table.getExposure(firm, GROSS);
+    for (int side = 0; side < 2; side++) {
+      addToSum(2 * firm + side, (gross + table.getExposure(firm, NET + side)) / 2);
+    }
   }
 
-  /**
-   * Takes up to {@code value} back. A fill from before cluster version 5 was
-   * never added.
-   */
-  public void subtractValue(int firm, int side, long value) {
-    long sum = getValue(firm, side);
-    if (sum != 0 && sum != SATURATED) {
- sums[2 * firm + side] = Math.max(0, sum - value);
- changeExposures(firm, side, -Math.min(sum, value));
- }
-  }
-
-  public void clearValues() {
+  void clearValues() {
     pendingWordCount = 0;
     sums = new long[0];
   }
@@ -95,33 +98,33 @@ public final class TradedValues {
   public void restoreState(ByteReader reader) {
     for (int index = 0; reader.hasRemaining(); ) {
       index += reader.readVarInt();
-      addValue(index, reader.readVarLong());
+      addToSum(index, reader.readVarLong());
     }
   }
 
   void addPendingFills() {
     for (int word = 0; word < pendingWordCount; word += 2) {
       long firms = pendingFills[word];
-      addValue(2 * (int) (firms >>> Integer.SIZE), pendingFills[word + 1]);
-      addValue(2 * (int) firms + 1, pendingFills[word + 1]);
-    }
-    for (int word = 0; word < pendingWordCount && !table.isEmpty(); word += 2) {
-      long firms = pendingFills[word];
-      table.changeTradedValue((int) (firms >>> Integer.SIZE), 0, pendingFills[word + 1]);
-      table.changeTradedValue((int) firms, 1, pendingFills[word + 1]);
+      addValue((int) (firms >>> Integer.SIZE), 0, pendingFills[word + 1]);
+      addValue((int) firms, 1, pendingFills[word + 1]);
     }
     pendingWordCount = 0;
   }
 
-  private void changeExposures(int firm, int side, long tradedChange) {
-    table.changeCommittedValue(firm, side, tradedChange);
-    table.changeTradedValue(firm, side, tradedChange);
+  private void addValue(int firm, int side, long value) {
+    if (table.isLimited(firm)) {
+      table.changeTradedValue(firm, side, value);
+    } else {
+      addToSum(2 * firm + side, value);
+    }
   }
 
-  private void addValue(int index, long value) {
+  private void addToSum(int index, long value) {
     if (index >= sums.length) {
       sums = Arrays.copyOf(sums, (index + index / 8 + 2) & ~1);
     }
-    sums[index] = Math.min(SATURATED, sums[index] + value);
+    if (sums[index] < SATURATED) {
+      sums[index] = Math.min(SATURATED, sums[index] + value);
+    }
   }
 }
