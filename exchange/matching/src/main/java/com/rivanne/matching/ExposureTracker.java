@@ -2,10 +2,8 @@ package com.rivanne.matching;
 
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
-import com.rivanne.cluster.history.BustedFill;
-import java.util.function.IntConsumer;
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.cluster.control.CreditLimits;
+import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.matching.book.OrderBook;
@@ -15,12 +13,14 @@ import com.rivanne.matching.credit.ShardCredit;
 import com.rivanne.matching.credit.TradedValues;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Limits;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -37,10 +37,10 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
 
   private final Markets markets;
   private final OrderStore orders;
-  
+
   private final ShardCredit credit = new ShardCredit();
   private final ExposureTable table = credit.getTable();
- private final TradedValues tradedValues = credit.getTradedValues();
+  private final TradedValues tradedValues = credit.getTradedValues();
   // By instrument and order ID, the prices of the orders that count above their limit price.
   private final Int2ObjectHashMap<Long2LongHashMap> auctionPrices = new Int2ObjectHashMap<>();
 
@@ -82,7 +82,7 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
 
   /** Call once every order of the day has expired. */
   void startDay() {
-    
+
     auctionPrices.clear();
     credit.startDay();
   }
@@ -112,7 +112,7 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
   }
 
   /** Records a fill at the limit price of the order that rested. */
- void addFill(OrderRequest incoming, int buyFirm, int sellFirm, long value) {
+  void addFill(OrderRequest incoming, int buyFirm, int sellFirm, long value) {
     tradedValues.addFill(buyFirm, sellFirm, value);
     table.changeCommittedValue(incoming.getFirm(), incoming.getSideCode(), value);
   }
@@ -134,8 +134,8 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
   }
 
   /**
-   * Call when cluster version 5 starts in {@code epoch}. An earlier snapshot has no traded values, so
-   * the fills that a replica has replayed must not count either.
+   * Call when cluster version 5 starts in {@code epoch}. An earlier snapshot has no traded values,
+   * so the fills that a replica has replayed must not count either.
    */
   void startAfterUpgrade(long epoch) {
     upgradeEpoch = epoch;
@@ -174,24 +174,27 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
   }
 
   /** Returns an encoder of this class's own state that any thread may run. */
- Consumer<ByteWriter> captureState() {
- long epoch = upgradeEpoch;
- Consumer<ByteWriter> header = writer -> writer.writeVarLong(epoch);
+  Consumer<ByteWriter> captureState() {
+    long epoch = upgradeEpoch;
+    Consumer<ByteWriter> header = writer -> writer.writeVarLong(epoch);
     var copies = new TreeMap<Integer, Long2LongHashMap>();
     auctionPrices.forEach((id, prices) -> copies.put(id, new Long2LongHashMap(prices)));
-    return header.andThen(writer -> copies.forEach(
-            (instrumentId, prices) ->
-                new TreeMap<>(prices)
-                    .forEach(
-                        (orderId, price) -> {
-                          writer.writeVarInt(instrumentId);
-                          writer.writeVarLong(orderId);
-                          writer.writeVarLong(price); })));
+    return header.andThen(
+        writer ->
+            copies.forEach(
+                (instrumentId, prices) ->
+                    new TreeMap<>(prices)
+                        .forEach(
+                            (orderId, price) -> {
+                              writer.writeVarInt(instrumentId);
+                              writer.writeVarLong(orderId);
+                              writer.writeVarLong(price);
+                            })));
   }
 
   /** Reads to the end of {@code reader}. */
   void restoreState(ByteReader reader) {
- upgradeEpoch = reader.readVarLong();
+    upgradeEpoch = reader.readVarLong();
     while (reader.hasRemaining()) {
       putAuctionPrice(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
     }

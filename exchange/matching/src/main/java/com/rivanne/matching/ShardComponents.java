@@ -69,7 +69,7 @@ final class ShardComponents {
   void raiseVersion(int clusterVersion) {
     ShardRules previousRules = rules;
     setClusterVersion(Math.max(clusterVersion, previousRules.clusterVersion()));
-    
+
     if (!previousRules.hasVersion2State()) {
       commands.getBands().clearLastPrices();
     }
@@ -81,7 +81,7 @@ final class ShardComponents {
         && history.getLastSequence() > 0) {
       TransactTimes transactTimes = history.getDays().getTransactTimes();
       transactTimes.startAfterUpgrade(days.getOpenDay(), history.getTimeUs());
- engine.getExposures().startAfterUpgrade(epochs.getOpenEpoch());
+      engine.getExposures().startAfterUpgrade(epochs.getOpenEpoch());
     }
   }
 

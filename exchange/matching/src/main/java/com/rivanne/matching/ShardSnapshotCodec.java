@@ -77,8 +77,7 @@ final class ShardSnapshotCodec {
         new Section("busts", busts::captureState, busts::restoreState),
         new Section("traded-values", tradedValues::captureState, tradedValues::restoreState),
         new Section("credit", credit::captureState, credit::restoreState),
-        new Section(
-            "exposures", exposures::captureState, exposures::restoreState),
+        new Section("exposures", exposures::captureState, exposures::restoreState),
         new Section("clock", shard.clock::captureState, shard.clock::restoreState),
         createEagerSection("hash-key", shard.history::writeHashKey, shard.history::restoreHashKey),
         createEagerSection(

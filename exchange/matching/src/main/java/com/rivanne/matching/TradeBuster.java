@@ -97,10 +97,7 @@ public final class TradeBuster {
         fill.buyer().firm(),
         fill.price(),
         fill.quantity());
-    shard
-        .engine
-        .getExposures()
-        .reverseFill(fill);
+    shard.engine.getExposures().reverseFill(fill);
     shard.markets.getMarket(fill.instrumentId()).excludeBustedFill(fill.sequence(), busts);
   }
 

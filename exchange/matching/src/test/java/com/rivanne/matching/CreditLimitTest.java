@@ -185,7 +185,8 @@ class CreditLimitTest {
 
     venue.setGrossLimit(2000, DEFAULT_CAP);
 
-    assertThat(venue.getCounter().describeFirm(1)).isEqualTo(new FirmExposure(800, 50, 400, 2000, 0));
+    assertThat(venue.getCounter().describeFirm(1))
+        .isEqualTo(new FirmExposure(800, 50, 400, 2000, 0));
   }
 
   @Test

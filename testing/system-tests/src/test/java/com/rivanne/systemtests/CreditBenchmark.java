@@ -23,11 +23,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * Measures the overshoot and the false refusals of gross credit limits beside a load run, with firms
- * that it adds. Run by {@code scripts/measure-features}.
+ * Measures the overshoot and the false refusals of gross credit limits beside a load run, with
+ * firms that it adds. Run by {@code scripts/measure-features}.
  *
  * <p>Each firm has its own session with the default options, and sends buys of log-normal size to
- * instruments that follow Zipf 1.0. A fill does not change the gross exposure of a buy at its limit.
+ * instruments that follow Zipf 1.0. A fill does not change the gross exposure of a buy at its
+ * limit.
  */
 final class CreditBenchmark {
   private static final int FIRMS_PER_CASE = 12;
@@ -63,7 +64,9 @@ final class CreditBenchmark {
     Commands commands = new Commands(root);
     int firstFirm = Integer.parseInt(arguments[1]) + 1;
     int firmsPerCap = DEMANDS.size() * FIRMS_PER_CASE;
-    commands.runInProcess("firm add", formatRange(firstFirm, CAP_DIVISORS.size() * firmsPerCap)).assertSuccess();
+    commands
+        .runInProcess("firm add", formatRange(firstFirm, CAP_DIVISORS.size() * firmsPerCap))
+        .assertSuccess();
     for (int index = 0; index < CAP_DIVISORS.size(); index++) {
       commands
           .runInProcess(
@@ -75,8 +78,11 @@ final class CreditBenchmark {
           .assertSuccess();
     }
     var credential = ClientCredential.load(new ClusterDirectory(root).getOperatorCredentialFile());
-    try (var loops = NettyEventLoops.createForClient("credit", 1, credential.authority(), Throwable::printStackTrace)) {
-      new CreditBenchmark().runFirms(connectFirms(loops.getEventLoops().getFirst(), credential, firstFirm));
+    try (var loops =
+        NettyEventLoops.createForClient(
+            "credit", 1, credential.authority(), Throwable::printStackTrace)) {
+      new CreditBenchmark()
+          .runFirms(connectFirms(loops.getEventLoops().getFirst(), credential, firstFirm));
     }
   }
 
@@ -84,14 +90,17 @@ final class CreditBenchmark {
     return firstFirm + "-" + (firstFirm + firmCount - 1);
   }
 
-  private static List<Firm> connectFirms(EventLoop loop, ClientCredential credential, int firstFirm) {
+  private static List<Firm> connectFirms(
+      EventLoop loop, ClientCredential credential, int firstFirm) {
     SessionGroup group = new SessionGroup(loop);
     List<Firm> firms = new ArrayList<>();
     for (int capDivisor : CAP_DIVISORS) {
       for (Demand demand : DEMANDS) {
         for (int index = 0; index < FIRMS_PER_CASE; index++) {
           RivanneClient client =
-              RivanneClient.connect(group, credential.gateways(), credential.token(), ClientOptions.DEFAULT).join();
+              RivanneClient.connect(
+                      group, credential.gateways(), credential.token(), ClientOptions.DEFAULT)
+                  .join();
           firms.add(new Firm(firstFirm + firms.size(), capDivisor, demand, client));
         }
       }
@@ -100,7 +109,8 @@ final class CreditBenchmark {
   }
 
   private void runFirms(List<Firm> firms) {
-    List<List<CompletableFuture<Outcome>>> outcomes = firms.stream().map(this::scheduleOrders).toList();
+    List<List<CompletableFuture<Outcome>>> outcomes =
+        firms.stream().map(this::scheduleOrders).toList();
     System.out.println("cap demand pending% over_50ms% false_rejections% min_used% max_used%");
     for (int first = 0; first < firms.size(); first += FIRMS_PER_CASE) {
       printCase(
@@ -115,14 +125,19 @@ final class CreditBenchmark {
   private List<CompletableFuture<Outcome>> scheduleOrders(Firm firm) {
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     long durationNs = firm.demand().duration().toNanos();
-    long startNs = random.nextLong(TimeUnit.SECONDS.toNanos(10) - durationNs + 1) + TimeUnit.SECONDS.toNanos(1);
+    long startNs =
+        random.nextLong(TimeUnit.SECONDS.toNanos(10) - durationNs + 1)
+            + TimeUnit.SECONDS.toNanos(1);
     int firstRank = random.nextInt(INSTRUMENT_COUNT);
     for (long remaining = (long) (firm.demand().limitMultiple() * LIMIT); remaining > 0; ) {
-      long quantity = Math.min(remaining, 1 + (long) (MEAN_QUANTITY * Math.exp(random.nextGaussian() - 0.5)));
+      long quantity =
+          Math.min(remaining, 1 + (long) (MEAN_QUANTITY * Math.exp(random.nextGaussian() - 0.5)));
       remaining -= quantity;
       int rank = (int) Math.pow(INSTRUMENT_COUNT + 1, random.nextDouble());
       String symbol = "RV%04d".formatted(1 + (firstRank + rank) % INSTRUMENT_COUNT);
-      var order = Request.createLimitOrder(firm.number(), "c" + outcomes.size(), symbol, Side.BUY, PRICE, quantity);
+      var order =
+          Request.createLimitOrder(
+              firm.number(), "c" + outcomes.size(), symbol, Side.BUY, PRICE, quantity);
       var outcome = new CompletableFuture<Outcome>();
       outcomes.add(outcome);
       var _ =
@@ -131,7 +146,10 @@ final class CreditBenchmark {
                 long sentNs = System.nanoTime();
                 return firm.client()
                     .submitRequest(order)
-                    .thenApply(result -> outcome.complete(new Outcome(quantity, result.reason(), System.nanoTime() - sentNs)))
+                    .thenApply(
+                        result ->
+                            outcome.complete(
+                                new Outcome(quantity, result.reason(), System.nanoTime() - sentNs)))
                     .exceptionally(outcome::completeExceptionally);
               },
               startNs + random.nextLong(durationNs),
@@ -146,10 +164,18 @@ final class CreditBenchmark {
     long falseCount = 0;
     List<Long> totals = new ArrayList<>();
     for (List<Outcome> outcomes : outcomesByFirm) {
-      long total = outcomes.stream().filter(order -> order.reason() == Reason.NONE).mapToLong(Outcome::quantity).sum();
+      long total =
+          outcomes.stream()
+              .filter(order -> order.reason() == Reason.NONE)
+              .mapToLong(Outcome::quantity)
+              .sum();
       totals.add(total);
       falseCount +=
-          outcomes.stream().filter(order -> order.reason() == Reason.CREDIT_LIMIT && total + order.quantity() <= LIMIT).count();
+          outcomes.stream()
+              .filter(
+                  order ->
+                      order.reason() == Reason.CREDIT_LIMIT && total + order.quantity() <= LIMIT)
+              .count();
     }
     totals.sort(null);
     System.out.printf(
@@ -162,7 +188,10 @@ final class CreditBenchmark {
         100.0 * falseCount / all.size(),
         100.0 * totals.getFirst() / LIMIT,
         100.0 * totals.getLast() / LIMIT);
-    if (all.stream().anyMatch(order -> !order.reason().getStatus().isFinal() && order.reason() != Reason.CREDIT_PENDING)) {
+    if (all.stream()
+        .anyMatch(
+            order ->
+                !order.reason().getStatus().isFinal() && order.reason() != Reason.CREDIT_PENDING)) {
       System.out.println("  some orders were refused for other reasons, or timed out");
     }
   }

@@ -34,7 +34,8 @@ class CreditFaultTest extends ClusterFixture {
 
   @Override
   TemporaryCluster createCluster(Path parentDirectory) throws IOException {
-    return new TemporaryCluster(parentDirectory, createDeployment(3), TemporaryCluster.Links.DIRECT);
+    return new TemporaryCluster(
+        parentDirectory, createDeployment(3), TemporaryCluster.Links.DIRECT);
   }
 
   @Test
@@ -91,15 +92,20 @@ class CreditFaultTest extends ClusterFixture {
             .parseCsv()
             .getLast();
     assertThat(bound.getText("control")).isEqualTo("gross_exposure_bound");
-    assertThat(bound.getDecimal("value").longValueExact()).isEqualTo(LIMIT + SHARD_COUNT * DEFAULT_CAP);
+    assertThat(bound.getDecimal("value").longValueExact())
+        .isEqualTo(LIMIT + SHARD_COUNT * DEFAULT_CAP);
     return bound.getDecimal("value").longValueExact();
   }
 
-  private List<CompletableFuture<Result>> sendToEveryShard(RivanneClient trader, int countPerShard) {
+  private List<CompletableFuture<Result>> sendToEveryShard(
+      RivanneClient trader, int countPerShard) {
     List<CompletableFuture<Result>> results = new ArrayList<>();
     IntStream.range(0, countPerShard * SHARD_COUNT)
         .mapToObj(index -> String.format(Locale.ROOT, "RV%04d", 1 + index % SHARD_COUNT))
-        .map(symbol -> Request.createLimitOrder(firm, "c" + ++orderCount, symbol, Side.BUY, PRICE, 100 * ORDER_VALUE))
+        .map(
+            symbol ->
+                Request.createLimitOrder(
+                    firm, "c" + ++orderCount, symbol, Side.BUY, PRICE, 100 * ORDER_VALUE))
         .forEach(order -> results.add(trader.submitRequest(order)));
     return results;
   }

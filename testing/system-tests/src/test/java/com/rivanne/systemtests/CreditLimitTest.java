@@ -48,7 +48,10 @@ class CreditLimitTest {
   void shouldLimitAFirmThatHasTradedAndPrintItsBoundAndUsage() throws IOException {
     replayOrders("2,s,new,RV0001,sell,limit,day,10,30,", "1,a,new,RV0001,buy,limit,day,10,70,");
 
-    assertThat(runCommand("firm limit 1 --max-gross-exposure 1000 --max-net-exposure 900.50 --shard-cap 50 --format csv").getLines())
+    assertThat(
+            runCommand(
+                    "firm limit 1 --max-gross-exposure 1000 --max-net-exposure 900.50 --shard-cap 50 --format csv")
+                .getLines())
         .containsExactly(
             "control,firms,value",
             "max_gross_exposure,1,1000.0000",
@@ -65,7 +68,10 @@ class CreditLimitTest {
                 "1,c,new,RV0002,sell,limit,day,1,301,",
                 "1,d,new,RV0002,sell,limit,day,1,300,"))
         .extracting(row -> row.getText("result"), row -> row.getText("reason"))
-        .containsExactly(tuple("rejected", "credit_limit"), tuple("rejected", "credit_limit"), tuple("accepted", ""));
+        .containsExactly(
+            tuple("rejected", "credit_limit"),
+            tuple("rejected", "credit_limit"),
+            tuple("accepted", ""));
     assertThat(runCommand("firm usage 1 --format csv").getLines())
         .containsExactly(
             "firm,gross_exposure,max_gross_exposure,net_exposure,max_net_exposure,long_exposure,short_exposure,used_percent",
@@ -78,14 +84,19 @@ class CreditLimitTest {
   @Test
   void shouldServeTheUsageAndTheWarningsOfItsOwnFirmOverHttp() throws Exception {
     ApiClient api = cluster.connectFirm(3);
-    String order = "{'instrument':'RV0003','client_order_id':'%s','side':'buy','price':'1','quantity':%d}";
+    String order =
+        "{'instrument':'RV0003','client_order_id':'%s','side':'buy','price':'1','quantity':%d}";
     assertThat(api.sendGet("/v1/credit").assertStatus(200).get("gross_exposure").isNull()).isTrue();
     runCommand("firm limit 3-5 --max-gross-exposure 1000");
     replayOrders("4,a,new,RV0003,buy,limit,day,1,990,", "5,a,new,RV0003,buy,limit,day,1,800,");
 
     api.sendPost("/v1/orders", order.formatted("a", 850)).assertStatus(200);
 
-    assertThat(api.sendPost("/v1/orders", order.formatted("b", 151)).assertStatus(422).get("reason").asText())
+    assertThat(
+            api.sendPost("/v1/orders", order.formatted("b", 151))
+                .assertStatus(422)
+                .get("reason")
+                .asText())
         .isEqualTo("credit_limit");
     JsonNode usage = api.sendGet("/v1/credit").assertStatus(200);
     assertThat(usage.get("used_percent").asText()).isEqualTo("85.00");
@@ -107,12 +118,16 @@ class CreditLimitTest {
     replayOrders("6,a,new,RV0004,sell,limit,day,2,100,", "6,b,new,RV0005,sell,limit,day,2,50,");
 
     try (RivanneClient client =
-        RivanneClient.connect(cluster.issueCredential("java", "--firms 6,8"), ClientOptions.DEFAULT).join()) {
+        RivanneClient.connect(cluster.issueCredential("java", "--firms 6,8"), ClientOptions.DEFAULT)
+            .join()) {
       BigDecimal sold = new BigDecimal("300.0000");
       assertThat(client.queryCreditUsage(6).join())
-          .contains(new CreditUsage(6, sold, null, new BigDecimal("0.0000"), sold, new BigDecimal("500.0000")));
+          .contains(
+              new CreditUsage(
+                  6, sold, null, new BigDecimal("0.0000"), sold, new BigDecimal("500.0000")));
       assertThat(client.queryCreditUsage(8).join()).isEmpty();
-      assertThatThrownBy(() -> client.queryCreditUsage(7).join()).hasMessageContaining("not_authorized");
+      assertThatThrownBy(() -> client.queryCreditUsage(7).join())
+          .hasMessageContaining("not_authorized");
     }
   }
 
@@ -133,7 +148,8 @@ class CreditLimitTest {
       client.sendMessage('D', 11, "a", 55, "RV0006", 54, 1, 40, 2, 44, "10", 38, 100);
       assertThat(receiveAnswer(client, messages, "a")).contains("150=0");
       client.sendMessage('D', 11, "b", 55, "RV0006", 54, 1, 40, 2, 44, "10", 38, 1);
-      assertThat(receiveAnswer(client, messages, "b")).contains("150=8", "103=3", "58=credit_limit");
+      assertThat(receiveAnswer(client, messages, "b"))
+          .contains("150=8", "103=3", "58=credit_limit");
     }
   }
 
@@ -159,8 +175,8 @@ class CreditLimitTest {
     assertThat(runCommand("controls").stdout()).isEqualTo(before);
   }
 
-  private static List<String> receiveAnswer(PhiladelphiaClient client, List<String> messages, String id)
-      throws IOException {
+  private static List<String> receiveAnswer(
+      PhiladelphiaClient client, List<String> messages, String id) throws IOException {
     while (messages.isEmpty() || !messages.getLast().contains("|11=" + id + "|")) {
       client.flushOutput();
       client.receiveMessages();
@@ -169,7 +185,9 @@ class CreditLimitTest {
   }
 
   private List<CsvRow> replayOrders(String... rows) throws IOException {
-    return runCommand("replay --timeout 120", UpFixture.writeOrderFile(directory, String.join("\n", rows))).parseCsv();
+    return runCommand(
+            "replay --timeout 120", UpFixture.writeOrderFile(directory, String.join("\n", rows)))
+        .parseCsv();
   }
 
   private CommandOutput runCommand(String command, Object... arguments) {

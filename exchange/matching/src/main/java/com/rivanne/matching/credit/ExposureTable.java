@@ -53,7 +53,7 @@ public final class ExposureTable {
   /** Accepts any number, also one that is no firm's. */
   public boolean isLimited(int firm) {
     int index = getBitmapIndex(firm, LIMITED_BITS);
- return index < bitmaps.length && ((bitmaps[index] >>> firm) & 1) != 0;
+    return index < bitmaps.length && ((bitmaps[index] >>> firm) & 1) != 0;
   }
 
   /** Returns whether an order that adds {@code value} leaves a limited firm within its ceilings. */
@@ -65,7 +65,9 @@ public final class ExposureTable {
     return value <= Math.min(grossRoom, netRoom);
   }
 
-  /** Changes the value of the fills and open orders of {@code firm} on one side, if it is limited. */
+  /**
+   * Changes the value of the fills and open orders of {@code firm} on one side, if it is limited.
+   */
   public void changeCommittedValue(int firm, int side, long change) {
     if (isLimited(firm)) {
       long[] page = getPage(firm);
@@ -81,8 +83,8 @@ public final class ExposureTable {
   /** Offsets the other side's net exposure by a change in what a limited firm has traded on one. */
   void changeTradedValue(int firm, int side, long change) {
     // This can overflow only in a frozen record, whose net exposures are not read.
- getPage(firm)[getOffset(firm) + CURRENT + NET + (side ^ 1)] -= change;
- markChanged(firm);
+    getPage(firm)[getOffset(firm) + CURRENT + NET + (side ^ 1)] -= change;
+    markChanged(firm);
   }
 
   /** Reads whole records into the CPU cache, and returns the firm that follows them or -1. */
@@ -154,9 +156,9 @@ public final class ExposureTable {
 
   BitSet takeChangedFirms() {
     BitSet firms = copyBitmap(CHANGED_BITS);
- for (int index = CHANGED_BITS; index < bitmaps.length; index += 2) {
- bitmaps[index] = 0;
- }
+    for (int index = CHANGED_BITS; index < bitmaps.length; index += 2) {
+      bitmaps[index] = 0;
+    }
     return firms;
   }
 

@@ -43,11 +43,11 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCredit {
   // The cap of an exposure without a limit.
   private static final long NO_CAP = 2 * SATURATED;
- private static final int PRELOADED_FIRM_COUNT = 64;
+  private static final int PRELOADED_FIRM_COUNT = 64;
 
   private final ExposureTable table = new ExposureTable();
   private final TradedValues tradedValues = new TradedValues(table);
- private final VenueTotals totals = new VenueTotals();
+  private final VenueTotals totals = new VenueTotals();
   private final Reservations reservations = new Reservations();
   private final ExposureRows changeRows = new ExposureRows();
   private final ExposureRows requestRows = new ExposureRows();
@@ -57,8 +57,8 @@ public final class ShardCredit {
   // The firms that have got their first limit since the latest report.
   private final BitSet unreportedFirms = new BitSet();
   // The firms whose latest reported exposures, or limits, no count has confirmed yet.
- private final BitSet unconfirmedFirms = new BitSet();
- private @Nullable ExposureReport report;
+  private final BitSet unconfirmedFirms = new BitSet();
+  private @Nullable ExposureReport report;
   private boolean capsRenewed;
   private long renewalCount;
 
@@ -67,10 +67,10 @@ public final class ShardCredit {
   }
 
   public TradedValues getTradedValues() {
- return tradedValues;
- }
+    return tradedValues;
+  }
 
- public CreditLimits getLimits() {
+  public CreditLimits getLimits() {
     return limits;
   }
 
@@ -85,7 +85,7 @@ public final class ShardCredit {
   }
 
   public FirmExposure describeFirm(int firm) {
- tradedValues.addPendingFills();
+    tradedValues.addPendingFills();
     return table.isLimited(firm)
         ? new FirmExposure(
             table.getExposure(firm, GROSS),
@@ -176,7 +176,7 @@ public final class ShardCredit {
             && !count.receipts().isEmpty()
             && count.receipts().getFirst().reportDigest() == previous.digest();
     tradedValues.addPendingFills();
- BitSet firms = table.takeChangedFirms();
+    BitSet firms = table.takeChangedFirms();
     if (confirmed) {
       adoptTotals(count, previous != null && previous.full(), firms);
     }
@@ -204,11 +204,11 @@ public final class ShardCredit {
   /** Returns an encoder of the current state that any thread may run. */
   public Consumer<ByteWriter> captureState() {
     tradedValues.addPendingFills();
- ByteWriter state = new ByteWriter();
+    ByteWriter state = new ByteWriter();
     limits.writeTo(state);
     state.writeBoolean(limitsReported);
     state.writeByteArray(unreportedFirms.toByteArray());
- state.writeByteArray(unconfirmedFirms.toByteArray());
+    state.writeByteArray(unconfirmedFirms.toByteArray());
     state.writeBoolean(report != null);
     if (report != null) {
       report.writeTo(state);
@@ -225,7 +225,7 @@ public final class ShardCredit {
     limits = CreditLimits.readFrom(reader);
     limitsReported = reader.readBoolean();
     unreportedFirms.or(BitSet.valueOf(reader.readByteArray()));
- unconfirmedFirms.or(BitSet.valueOf(reader.readByteArray()));
+    unconfirmedFirms.or(BitSet.valueOf(reader.readByteArray()));
     report = reader.readBoolean() ? ExposureReport.readFrom(reader) : null;
     capsRenewed = reader.readBoolean();
     renewalCount = reader.readVarLong();
@@ -246,8 +246,8 @@ public final class ShardCredit {
     totals.removeAllTotals();
     reservations.removeAllReservations();
     unreportedFirms.clear();
- unconfirmedFirms.clear();
- report = null;
+    unconfirmedFirms.clear();
+    report = null;
   }
 
   private void adoptTotals(CreditCount count, boolean replacesAll, BitSet firms) {
@@ -273,7 +273,8 @@ public final class ShardCredit {
       long[] page = table.getPage(firm);
       int offset = ExposureTable.getOffset(firm);
       for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
-        long ceiling = page[offset + REPORTED + exposure] + page[offset + ExposureTable.getCapWord(exposure)];
+        long ceiling =
+            page[offset + REPORTED + exposure] + page[offset + ExposureTable.getCapWord(exposure)];
         page[offset + CEILING + exposure] = limitCeiling(firm, exposure, null, ceiling);
       }
     }
@@ -319,9 +320,9 @@ public final class ShardCredit {
       int ceilingWord = offset + CEILING + exposure;
       page[ceilingWord] = added || limit == 0 ? ceiling : Math.min(ceiling, page[ceilingWord]);
       page[offset + ExposureTable.getCapWord(exposure)] = cap;
- }
- unconfirmedFirms.set(firm);
- table.markChanged(firm);
+    }
+    unconfirmedFirms.set(firm);
+    table.markChanged(firm);
   }
 
   /** Sets the ceilings of {@code firm}, and adds its rows to the next report. */

@@ -29,10 +29,10 @@ public final class TradedValues {
   private long[] sums = {};
 
   TradedValues(ExposureTable table) {
- this.table = table;
- }
+    this.table = table;
+  }
 
- public void addFill(int buyFirm, int sellFirm, long value) {
+  public void addFill(int buyFirm, int sellFirm, long value) {
     pendingFills[pendingWordCount] = ((long) buyFirm << Integer.SIZE) | sellFirm;
     pendingFills[pendingWordCount + 1] = value;
     pendingWordCount += 2;

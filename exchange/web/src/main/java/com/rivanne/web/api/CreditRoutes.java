@@ -56,7 +56,9 @@ final class CreditRoutes {
                 caller
                     .client()
                     .queryCreditUsage(scope.firm())
-                    .thenApply(usage -> WebResponse.ofJson(describeUsage(scope.firm(), usage.orElse(null)))));
+                    .thenApply(
+                        usage ->
+                            WebResponse.ofJson(describeUsage(scope.firm(), usage.orElse(null)))));
   }
 
   CompletableFuture<WebResponse> listWarnings(Caller caller, Fields fields) {
