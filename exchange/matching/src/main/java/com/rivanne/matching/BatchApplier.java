@@ -4,7 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.RequestIndex;
 import com.rivanne.matching.book.BookPreloader;
-import com.rivanne.matching.credit.ExposureTable;
+import com.rivanne.matching.credit.ShardCredit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ final class BatchApplier {
   private final ShardComponents shard;
   private final RequestIndex requests;
   private final BookPreloader bookPreloader;
-  private final ExposureTable exposureTable;
+  private final ShardCredit credit;
   private final RequestAdmission currentAdmission;
   private final LegacyRequestAdmission legacyAdmission;
   // The offset of the request at which the current entry is suspended, or NOT_SUSPENDED.
@@ -29,7 +29,7 @@ final class BatchApplier {
     this.shard = shard;
     this.bookPreloader = bookPreloader;
     requests = shard.history.getRequests();
-    exposureTable = shard.engine.getExposures().getCredit().getTable();
+    credit = shard.engine.getExposures().getCredit();
     currentAdmission = admission;
     legacyAdmission = new LegacyRequestAdmission(shard);
   }
@@ -125,8 +125,9 @@ final class BatchApplier {
   private int applyWindow(Admission admission, RecordWindow window, ResultListener results) {
     shard.streams.preloadStreams(window);
     requests.preloadRequests(window.getRequests(), window.getCount());
+    credit.preloadRequests(window.getRequests(), window.getCount());
     bookPreloader.preloadRequests(window.getRequests(), window.getCount());
-    exposureTable.preloadRecords(window.getRequests(), window.getCount());
+
     for (int position = 0; position < window.getCount(); position++) {
       if (!admission.applyRequest(window.getRecord(position), results)) {
         return position;

@@ -144,13 +144,15 @@ final class CreditBenchmark {
           sender.schedule(
               () -> {
                 long sentNs = System.nanoTime();
-                return firm.client()
-                    .submitRequest(order)
-                    .thenApply(
-                        result ->
-                            outcome.complete(
-                                new Outcome(quantity, result.reason(), System.nanoTime() - sentNs)))
-                    .exceptionally(outcome::completeExceptionally);
+                var _ =
+                    firm.client()
+                        .submitRequest(order)
+                        .thenApply(
+                            result ->
+                                outcome.complete(
+                                    new Outcome(
+                                        quantity, result.reason(), System.nanoTime() - sentNs)))
+                        .exceptionally(outcome::completeExceptionally);
               },
               startNs + random.nextLong(durationNs),
               TimeUnit.NANOSECONDS);

@@ -102,7 +102,7 @@ public final class ExposureTable {
   }
 
   /** Reads the records of the first {@code count} requests into the CPU cache. */
-  public void preloadRecords(OrderRequest[] requests, int count) {
+  void preloadRecords(OrderRequest[] requests, int count) {
     if (isEmpty()) {
       return;
     }

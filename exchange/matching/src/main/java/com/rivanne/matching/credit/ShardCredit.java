@@ -18,6 +18,7 @@ import com.rivanne.matching.credit.Reservations.Reservation;
 import com.rivanne.matching.credit.VenueTotals.Total;
 import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -82,6 +83,14 @@ public final class ShardCredit {
   /** Returns the number of counts that have renewed the caps. */
   public long getRenewalCount() {
     return renewalCount;
+  }
+
+  /**
+   * Reads what the first {@code count} of {@code requests} will probably use into the CPU cache.
+   */
+  public void preloadRequests(OrderRequest[] requests, int count) {
+    tradedValues.preloadSpace(count);
+    table.preloadRecords(requests, count);
   }
 
   public FirmExposure describeFirm(int firm) {

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
  */
 public final class TradedValues {
   private static final int MAX_PENDING_WORDS = 2 * 16_384;
+  private static final int WORDS_PER_CACHE_LINE = 8;
 
   private final ExposureTable table;
   // For each fill, the buyer above the seller, and then the value.
@@ -27,6 +28,10 @@ public final class TradedValues {
   private int pendingWordCount;
   // At twice the firm plus the side's code. A sum that reaches SATURATED stays there.
   private long[] sums = {};
+
+  // Only written, so that the compiler cannot remove the loads.
+  @SuppressWarnings("UnusedVariable")
+  private long loadSink;
 
   TradedValues(ExposureTable table) {
     this.table = table;
@@ -43,6 +48,12 @@ public final class TradedValues {
         addPendingFills();
       }
     }
+  }
+
+  /** Reads the space of the next {@code fillCount} fills into the CPU cache. */
+  void preloadSpace(int fillCount) {
+    preloadWords(
+        pendingFills, pendingWordCount, pendingWordCount + 2 * fillCount + WORDS_PER_CACHE_LINE);
   }
 
   /** Takes back what {@code firm} has traded on {@code side} in one fill. */
@@ -103,12 +114,26 @@ public final class TradedValues {
   }
 
   void addPendingFills() {
+    // A sequential read of all sums takes less time than the random misses of this many fills.
+    if (pendingWordCount >= sums.length / WORDS_PER_CACHE_LINE) {
+      preloadWords(sums, 0, sums.length);
+    }
     for (int word = 0; word < pendingWordCount; word += 2) {
       long firms = pendingFills[word];
       addValue((int) (firms >>> Integer.SIZE), 0, pendingFills[word + 1]);
       addValue((int) firms, 1, pendingFills[word + 1]);
     }
     pendingWordCount = 0;
+  }
+
+  private void preloadWords(long[] words, int startIndex, int endIndex) {
+    long sum = 0;
+    for (int index = startIndex;
+        index < Math.min(endIndex, words.length);
+        index += WORDS_PER_CACHE_LINE) {
+      sum += words[index];
+    }
+    loadSink = sum;
   }
 
   private void addValue(int firm, int side, long value) {
