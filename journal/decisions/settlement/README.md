@@ -2,6 +2,7 @@
 
 - [Cuts that outlive their ledger](abandoned-cuts.md)
 - [Audit](audit.md)
+- [Trade busts](busts.md)
 - [The CPU time of a fill in settlement](cost-of-a-fill.md)
 - [How deltas reach the ledger, and how the window reopens](delta-collection.md)
 - [The feed of complete epochs](epoch-feed.md)

@@ -338,19 +338,20 @@ public final class HistoryReader {
   }
 
   /**
-   * Finds a fill of the open day, or null if that day does not have it or has been archived since.
+   * Finds a fill of the open day, without its previous price. The result is null if that day does
+   * not have it between the two report sequences, or has been archived since.
    */
   public void findOpenDayFill(
-      int instrumentId, long fillSequence, Consumer<@Nullable BustedFill> callback) {
-    long firstBlock = days.getDayEnds().getEnds().getLast().endBlock();
+      int instrumentId,
+      long fillSequence,
+      long afterSequence,
+      long throughSequence,
+      Consumer<@Nullable BustedFill> callback) {
+    long firstBlock =
+        Math.max(days.getDayEnds().getEnds().getLast().endBlock(), getBlockNumber(afterSequence));
+    long lastBlock = Math.min(log.getOpenBlockNumber(), getBlockNumber(throughSequence));
     continueSearch(
-        new FillSearch(
-            shard,
-            days.getOpenDay(),
-            instrumentId,
-            fillSequence,
-            firstBlock,
-            log.getOpenBlockNumber()),
+        new FillSearch(shard, days.getOpenDay(), instrumentId, fillSequence, firstBlock, lastBlock),
         callback);
   }
 

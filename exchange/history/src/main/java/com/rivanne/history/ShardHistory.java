@@ -187,6 +187,10 @@ public final class ShardHistory {
     keys.getIndex().restoreHashKey(state);
   }
 
+  public HistoryLayout getLayout() {
+    return layout;
+  }
+
   public EventRecorder getRecorder() {
     return recorder;
   }

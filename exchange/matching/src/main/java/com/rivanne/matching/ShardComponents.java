@@ -29,6 +29,7 @@ final class ShardComponents {
   final CommandProcessor commands;
   final TradingDays days;
   final ShardClock clock;
+  final FillLocator fillLocator;
   final ShardDigest digest = new ShardDigest();
   private ShardRules rules = ShardRules.INITIAL;
 
@@ -44,6 +45,7 @@ final class ShardComponents {
         new CommandProcessor(history, epochs, markets, engine, revocations, referenceRejections);
     days = new TradingDays(epochs, history, engine.getBulkCanceller(), this::closeMarkets);
     clock = new ShardClock(history, days);
+    fillLocator = new FillLocator(markets, history);
   }
 
   ShardRules getRules() {

@@ -74,6 +74,8 @@ final class ShardSnapshotCodec {
         new Section("id-bounds", idBounds::captureState, idBounds::restoreState),
         new Section("id-reuse-days", idReuseDays::captureState, idReuseDays::restoreState),
         new Section("transact-times", transactTimes::captureState, transactTimes::restoreState),
+        new Section(
+            "fill-samples", shard.fillLocator::captureState, shard.fillLocator::restoreState),
         new Section("busts", busts::captureState, busts::restoreState),
         new Section("traded-values", tradedValues::captureState, tradedValues::restoreState),
         new Section("credit", credit::captureState, credit::restoreState),

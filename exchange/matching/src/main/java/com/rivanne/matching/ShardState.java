@@ -250,6 +250,7 @@ public final class ShardState {
             entry.readVarLong(), entry.readVarLong(), DaySchedule.readFrom(entry))) {
           return false;
         }
+        shard.fillLocator.takeSampleIfDue(shard.getRules());
       }
       case CREDIT_COUNT -> shard.applyCreditCount(CreditCount.readFrom(entry));
       case COMMAND -> {

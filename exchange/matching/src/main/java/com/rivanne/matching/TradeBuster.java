@@ -12,6 +12,7 @@ import com.rivanne.matching.book.BookObserver;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.settlement.ShardEpochs;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,11 @@ public final class TradeBuster {
     return busts.countBusts(fill.day()) >= BustOutcome.MAX_BUSTS_PER_DAY
         ? new BustOutcome(Status.LIMIT_REACHED, getLastSequence(command), null)
         : null;
+  }
+
+  /** Finds the fill of a command without an outcome, or null if the open day does not have it. */
+  public void findFill(BustTrade command, Consumer<@Nullable BustedFill> callback) {
+    shard.fillLocator.findFill(command.instrumentId(), command.sequence(), callback);
   }
 
   /** Returns why the open epoch cannot take the reversal of {@code fill}, or null if it can. */

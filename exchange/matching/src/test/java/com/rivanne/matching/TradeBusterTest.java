@@ -44,7 +44,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class TradeBusterTest {
   private static final List<Integer> IDS = List.of(0);
@@ -121,19 +120,21 @@ class TradeBusterTest {
 
   /** Instrument 2 trades in few blocks, so its probes must pass long runs without a fill. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void shouldFindEveryFillOfTheOpenDayWithItsPredecessor(long seed) {
+  @CsvSource({"1, 400, 0", "2, 400, 1", "3, 3000, 8"})
+  void shouldFindEveryFillOfTheOpenDayWithItsPredecessor(
+      long seed, int tradeCount, int sealsPerEightTrades) {
     Random random = new Random(seed);
     Map<Integer, List<Long>> pricesByInstrument =
         Map.of(0, new ArrayList<>(), 2, new ArrayList<>());
     addTrade(0, 5, 1);
     addTrade(2, 5, 1);
     closeDay(1);
-    for (int index = 0; index < 400; index++) {
+    for (int index = 0; index < tradeCount; index++) {
       int instrumentId = random.nextInt(40) == 0 ? 2 : 0;
       long price = 5L * (1 + random.nextInt(1000));
       addTrade(instrumentId, price, 1);
       pricesByInstrument.get(instrumentId).add(price);
+      sealEpochs(random.nextInt(8) < sealsPerEightTrades ? 1 : 0);
     }
     shard.restartFromSnapshot();
 
@@ -277,11 +278,7 @@ class TradeBusterTest {
 
   private BustedFill findFill(int instrumentId, long sequence) {
     CompletableFuture<BustedFill> fill = new CompletableFuture<>();
-    shard
-        .getState()
-        .getHistory()
-        .getReader()
-        .findOpenDayFill(instrumentId, sequence, fill::complete);
+    shard.getState().getBuster().findFill(createCommand(instrumentId, sequence), fill::complete);
     return shard.awaitResult(fill);
   }
 

@@ -28,7 +28,7 @@ final class BustProposer {
 
   private final LongSupplier stampClock;
   private final Replica replica;
-  private final ShardState state;
+
   private final TradeBuster buster;
   private final long term;
   // A command that outlasts its attempt is sent again, and must not start another search.
@@ -40,7 +40,7 @@ final class BustProposer {
   BustProposer(LongSupplier stampClock, Replica replica, ShardState state) {
     this.stampClock = stampClock;
     this.replica = replica;
-    this.state = state;
+
     buster = state.getBuster();
     term = replica.getTerm();
   }
@@ -86,11 +86,7 @@ final class BustProposer {
       answerCommand(command, response);
       return;
     }
-    state
-        .getHistory()
-        .getReader()
-        .findOpenDayFill(
-            command.instrumentId(), command.sequence(), fill -> proposeBust(command, fill));
+    buster.findFill(command, fill -> proposeBust(command, fill));
   }
 
   private void proposeBust(BustTrade command, @Nullable BustedFill fill) {
