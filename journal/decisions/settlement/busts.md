@@ -32,12 +32,12 @@ because they have no index by order ID.
 ## Finding the fill
 
 `scripts/measure-busts --rate 600000 --duration 50` on 16 vCPUs, with about 29,700,000 fills on a single shard. The times are those of the whole command, of
-which 0.6 s start the JVM and connect.
+which 0.6 to 0.75 s start the JVM and connect. Each search had one run, with three busts for each case.
 
 | Search | Instrument of the workload | Instrument that has not traded since the day's start |
 |---|---|---|
 | Probes over the whole day | 1.01 to 1.06 s | 8.4 to 8.8 s |
-| **Probes between two samples of the fill counts** | TRADED | RARE |
+| **Probes between two samples of the fill counts** | 0.84 to 0.92 s | 0.90 to 0.95 s |
 
 **Wrong guess: "a search that reads each block at most once is enough."** A block takes about 0.1 ms, so a full day of a busy shard would have exceeded the command's
 timeout, and illiquid instruments are where erroneous trades occur. `FillLocator` now samples each book's fill count at a seal, once in 512 blocks, and thins the samples to at most 512.

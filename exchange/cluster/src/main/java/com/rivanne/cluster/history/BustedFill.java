@@ -2,6 +2,8 @@ package com.rivanne.cluster.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.Side;
 
 /**
@@ -28,8 +30,13 @@ public record BustedFill(
    */
   public record Party(int firm, long orderId, String clientOrderId, long reportSequence) {
     private static Party readFrom(ByteReader reader) {
-      return new Party(
-          reader.readVarInt(), reader.readVarLong(), reader.readString(), reader.readVarLong());
+      Party party =
+          new Party(
+              reader.readVarInt(), reader.readVarLong(), reader.readString(), reader.readVarLong());
+      if (!ClientOrderId.isValid(party.clientOrderId)) {
+        throw new MalformedDataException("invalid clientOrderId in " + party);
+      }
+      return party;
     }
 
     private void writeTo(ByteWriter writer) {
