@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class SplitBooker {
   private static final long INITIAL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(64);
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
   // Bounds the memory of a scan, and the size of the proposals that follow it.
   private static final int MAX_SPLITS_PER_SCAN = 16;
 
@@ -42,6 +43,7 @@ public final class SplitBooker {
   private @Nullable BalanceScan scan;
   private long proposedIndex;
   private long timeoutNs = INITIAL_TIMEOUT_NS;
+  private long nextScanTimeNs;
   private int replicaIndex;
 
   public SplitBooker(
@@ -56,6 +58,7 @@ public final class SplitBooker {
     this.replica = replica;
     this.state = state;
     term = replica.getTerm();
+    nextScanTimeNs = loop.getTimeNs();
     replicaIndex = replica.getGroupId();
   }
 
@@ -69,7 +72,7 @@ public final class SplitBooker {
       timeoutNs = Math.min(2 * timeoutNs, MAX_TIMEOUT_NS);
       stop();
     }
-    if (scan == null && !state.getEpochs().isWindowFull()) {
+    if (scan == null && loop.getTimeNs() - nextScanTimeNs >= 0 && !state.getEpochs().isWindowFull()) {
       startScan(dueSplits);
     }
   }
@@ -80,6 +83,7 @@ public final class SplitBooker {
     if (stopped != null) {
       scan = null;
       replicaIndex++;
+      nextScanTimeNs = loop.getTimeNs() + RETRY_DELAY_NS;
       stopped.connection.close();
     }
   }
