@@ -49,7 +49,7 @@ final class RangeAudit {
     this.lastHash = lastHash;
     this.results = results;
     this.executor = executor;
-    splits = new SplitAudit(source, results);
+    splits = new SplitAudit(source.getLedger(), source::getAssetName, results);
     results.setEpochs(previousDay.closeEpoch() + 1, lastEpoch);
   }
 

@@ -4,7 +4,7 @@ import com.rivanne.cluster.control.InstrumentChange.Split;
 import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.operator.AsyncLoop;
-import com.rivanne.operator.read.HistorySource;
+import com.rivanne.operator.read.LedgerReader;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -15,20 +15,23 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 
 /**
  * Recomputes the transfers of each split from the ledger's balances before its epoch. The transfers
  * of different shards may arrive on different threads.
  */
 final class SplitAudit {
-  private final HistorySource source;
+  private final LedgerReader ledger;
+  private final IntFunction<String> assetNames;
   private final AuditResults results;
   private final NavigableMap<Long, Map<Integer, Booking>> bookingsByEpoch = new TreeMap<>();
 
   private record Booking(Split split, Map<Integer, BigInteger> changesByFirm) {}
 
-  SplitAudit(HistorySource source, AuditResults results) {
-    this.source = source;
+  SplitAudit(LedgerReader ledger, IntFunction<String> assetNames, AuditResults results) {
+    this.ledger = ledger;
+    this.assetNames = assetNames;
     this.results = results;
   }
 
@@ -59,8 +62,7 @@ final class SplitAudit {
 
   private CompletableFuture<Void> checkEpoch(
       long epoch, Map<Integer, Booking> bookingsByInstrument, Executor executor) {
-    return source
-        .getLedger()
+    return ledger
         .readAllBalances(epoch - 1, executor, rows -> checkPage(epoch, bookingsByInstrument, rows))
         .thenRun(
             () ->
@@ -103,7 +105,7 @@ final class SplitAudit {
     if (!booked.equals(expected)) {
       results.addDifference(
           "epoch %d, firm %d, %s: the split moves %s shares, but the position gives %s"
-              .formatted(epoch, firm, source.getAssetName(instrumentId), booked, expected));
+              .formatted(epoch, firm, assetNames.apply(instrumentId), booked, expected));
     }
   }
 }

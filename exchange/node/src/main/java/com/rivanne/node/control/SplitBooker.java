@@ -72,7 +72,9 @@ public final class SplitBooker {
       timeoutNs = Math.min(2 * timeoutNs, MAX_TIMEOUT_NS);
       stop();
     }
-    if (scan == null && loop.getTimeNs() - nextScanTimeNs >= 0 && !state.getEpochs().isWindowFull()) {
+    if (scan == null
+        && loop.getTimeNs() - nextScanTimeNs >= 0
+        && !state.getEpochs().isWindowFull()) {
       startScan(dueSplits);
     }
   }
