@@ -1,8 +1,6 @@
 package com.rivanne.history;
 
 import com.rivanne.cluster.control.BustTrade;
-import com.rivanne.cluster.control.ChangeCommand.BookSplit.Transfer;
-import com.rivanne.cluster.control.InstrumentChange.Split;
 import com.rivanne.cluster.history.Bust;
 import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.cluster.history.SplitTransfer;
@@ -338,13 +336,12 @@ public final class EventRecorder {
   }
 
   /** Records shares that a split moves. */
-  public SplitTransfer appendTransfer(int instrumentId, Split split, Transfer transfer) {
+  public SplitTransfer appendTransfer(SplitTransfer.Terms terms, int firm, long change) {
     checkOrderInProgress(false);
     finishLegacyBlock();
     startEvent(EventType.TRANSFER);
     event.addTransfer(
-        new SplitTransfer(
-            event.fillCount + 1, event.epoch, event.timeUs, instrumentId, split, transfer));
+        new SplitTransfer(event.fillCount + 1, event.epoch, event.timeUs, terms, firm, change));
     publishEvent();
     return event.getTransfer();
   }

@@ -101,7 +101,9 @@ final class FillScan {
     if (request
         .selection()
         .includesFill(
-            transfer.instrumentId(), transfer.getFirm(Side.BUY), transfer.getFirm(Side.SELL))) {
+            transfer.terms().instrumentId(),
+            transfer.getFirm(Side.BUY),
+            transfer.getFirm(Side.SELL))) {
       fill.setTransfer(transfer);
       codec.writeFill(rows, fill);
     }

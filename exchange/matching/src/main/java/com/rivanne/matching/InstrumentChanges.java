@@ -215,7 +215,11 @@ public final class InstrumentChanges {
   }
 
   private void recordTransfer(int instrumentId, Split split, BookSplit.Transfer transfer) {
-    SplitTransfer event = history.getRecorder().appendTransfer(instrumentId, split, transfer);
+    var terms =
+        new SplitTransfer.Terms(
+            instrumentId, split.newShares(), split.oldShares(), split.venueAccount());
+    SplitTransfer event =
+        history.getRecorder().appendTransfer(terms, transfer.firm(), transfer.change());
     epochs.addFill(
         instrumentId, event.getFirm(Side.BUY), event.getFirm(Side.SELL), 0, event.getQuantity());
   }

@@ -1,6 +1,5 @@
 package com.rivanne.audit;
 
-import com.rivanne.cluster.control.InstrumentChange.Split;
 import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.operator.AsyncLoop;
@@ -27,7 +26,7 @@ final class SplitAudit {
   private final AuditResults results;
   private final NavigableMap<Long, Map<Integer, Booking>> bookingsByEpoch = new TreeMap<>();
 
-  private record Booking(Split split, Map<Integer, BigInteger> changesByFirm) {}
+  private record Booking(SplitTransfer.Terms split, Map<Integer, BigInteger> changesByFirm) {}
 
   SplitAudit(LedgerReader ledger, IntFunction<String> assetNames, AuditResults results) {
     this.ledger = ledger;
@@ -38,12 +37,10 @@ final class SplitAudit {
   synchronized void addTransfer(SplitTransfer event) {
     bookingsByEpoch
         .computeIfAbsent(event.epoch(), _ -> new HashMap<>())
-        .computeIfAbsent(event.instrumentId(), _ -> new Booking(event.split(), new TreeMap<>()))
+        .computeIfAbsent(
+            event.terms().instrumentId(), _ -> new Booking(event.terms(), new TreeMap<>()))
         .changesByFirm()
-        .merge(
-            event.transfer().firm(),
-            BigInteger.valueOf(event.transfer().change()),
-            BigInteger::add);
+        .merge(event.firm(), BigInteger.valueOf(event.change()), BigInteger::add);
   }
 
   /** Checks the splits through the settled {@code lastEpoch}. Call after the last transfer. */
@@ -93,7 +90,7 @@ final class SplitAudit {
     }
   }
 
-  private static BigInteger scalePosition(BigInteger position, Split split) {
+  private static BigInteger scalePosition(BigInteger position, SplitTransfer.Terms split) {
     return new BigDecimal(position)
         .multiply(BigDecimal.valueOf(split.newShares()))
         .divide(BigDecimal.valueOf(split.oldShares()), 0, RoundingMode.DOWN)

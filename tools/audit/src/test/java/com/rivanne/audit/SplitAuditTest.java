@@ -4,7 +4,6 @@ import static com.rivanne.clustertestkit.ScriptedCluster.encodeGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.control.ChangeCommand.BookSplit.Transfer;
-import com.rivanne.cluster.control.InstrumentChange.Split;
 import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.cluster.ledger.BalancesPage;
 import com.rivanne.cluster.ledger.NetsPage;
@@ -61,7 +60,14 @@ class SplitAuditTest {
     AuditResults results = new AuditResults();
     SplitAudit audit = new SplitAudit(new Balances(), _ -> "AAA", results);
     for (Transfer transfer : transfers) {
-      audit.addTransfer(new SplitTransfer(1, EPOCH, 0, 0, new Split(3, 2, 4), transfer));
+      audit.addTransfer(
+          new SplitTransfer(
+              1,
+              EPOCH,
+              0,
+              new SplitTransfer.Terms(0, 3, 2, 4),
+              transfer.firm(),
+              transfer.change()));
     }
     audit.checkSplits(EPOCH, Runnable::run).join();
     return results.createReport().findings().stream().map(Finding::description).toList();

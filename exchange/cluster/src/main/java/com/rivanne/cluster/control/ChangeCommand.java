@@ -72,11 +72,11 @@ public sealed interface ChangeCommand extends ShardCommand {
         }
       }
 
-      public static Transfer readFrom(ByteReader reader) {
+      private static Transfer readFrom(ByteReader reader) {
         return new Transfer(reader.readVarInt(), reader.readSignedVarLong());
       }
 
-      public void writeTo(ByteWriter writer) {
+      private void writeTo(ByteWriter writer) {
         writer.writeVarInt(firm);
         writer.writeSignedVarLong(change);
       }

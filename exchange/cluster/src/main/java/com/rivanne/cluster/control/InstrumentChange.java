@@ -72,11 +72,11 @@ public record InstrumentChange(String id, int day, Terms terms) {
       }
     }
 
-    public static Split readFrom(ByteReader reader) {
+    private static Split readFrom(ByteReader reader) {
       return new Split(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
     }
 
-    public void writeTo(ByteWriter writer) {
+    private void writeTo(ByteWriter writer) {
       writer.writeVarInt(newShares);
       writer.writeVarInt(oldShares);
       writer.writeVarInt(venueAccount);

@@ -123,7 +123,7 @@ public final class Fill {
   }
 
   public void setTransfer(SplitTransfer value) {
-    setPosition(value.fillNumber(), value.epoch(), value.instrumentId(), 0);
+    setPosition(value.fillNumber(), value.epoch(), value.terms().instrumentId(), 0);
     setTimeUs(value.timeUs());
     setTrade(0, value.getQuantity(), null);
     for (Side side : Side.values()) {

@@ -1,10 +1,7 @@
 package com.rivanne.cluster.history;
 
-import com.rivanne.cluster.control.ChangeCommand.BookSplit.Transfer;
-import com.rivanne.cluster.control.InstrumentChange.Split;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.Side;
 
 /**
@@ -13,38 +10,42 @@ import com.rivanne.protocol.Side;
  *
  * @param fillNumber it settles as a fill at price 0, so it takes a number among the shard's fills,
  *     but no sequence of its instrument
+ * @param change that of the position of {@code firm}
  */
 public record SplitTransfer(
-    long fillNumber, long epoch, long timeUs, int instrumentId, Split split, Transfer transfer) {
+    long fillNumber, long epoch, long timeUs, Terms terms, int firm, long change) {
+  /** What all transfers of one split share. */
+  public record Terms(int instrumentId, int newShares, int oldShares, int venueAccount) {}
+
   /** Returns the firm that receives the shares as {@code BUY}, and the other as {@code SELL}. */
   public int getFirm(Side side) {
-    return (transfer.change() > 0) == (side == Side.BUY) ? transfer.firm() : split.venueAccount();
+    return (change > 0) == (side == Side.BUY) ? firm : terms.venueAccount;
   }
 
   public long getQuantity() {
-    return Math.abs(transfer.change());
+    return Math.abs(change);
   }
 
   public static SplitTransfer readFrom(ByteReader reader) {
-    try {
-      return new SplitTransfer(
-          reader.readVarLong(),
-          reader.readVarLong(),
-          reader.readVarLong(),
-          reader.readVarInt(),
-          Split.readFrom(reader),
-          Transfer.readFrom(reader));
-    } catch (IllegalArgumentException exception) {
-      throw new MalformedDataException("invalid split transfer: " + exception.getMessage());
-    }
+    return new SplitTransfer(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        new Terms(
+            reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readVarInt()),
+        reader.readVarInt(),
+        reader.readSignedVarLong());
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(fillNumber);
     writer.writeVarLong(epoch);
     writer.writeVarLong(timeUs);
-    writer.writeVarInt(instrumentId);
-    split.writeTo(writer);
-    transfer.writeTo(writer);
+    writer.writeVarInt(terms.instrumentId);
+    writer.writeVarInt(terms.newShares);
+    writer.writeVarInt(terms.oldShares);
+    writer.writeVarInt(terms.venueAccount);
+    writer.writeVarInt(firm);
+    writer.writeSignedVarLong(change);
   }
 }
