@@ -6,6 +6,7 @@
 - [The CPU time of recording history](history-recording.md)
 - [History and duplicate detection](history.md)
 - [Updating ID state in batches](id-batches.md)
+- [Searching for retries on the event loop](loop-searches.md)
 - [Event blocks packed by bit masks](masked-blocks.md)
 - [Listing live orders](order-list.md)
 - [Packed event blocks](packed-blocks.md)
