@@ -11,9 +11,13 @@ import org.agrona.collections.LongArrayList;
  * to add to it.
  */
 final class RequestSample {
+  private static final int EVICTION_GROUP_SIZE = 32;
+
   private final RequestTable table;
   private final int capacity;
   private final LongArrayList keys = new LongArrayList();
+  private final long[] evictedKeys = new long[EVICTION_GROUP_SIZE];
+  private int evictedCount;
   private long offeredCount;
 
   RequestSample(RequestTable table, int capacity) {
@@ -60,7 +64,19 @@ final class RequestSample {
     if (index == keys.size()) {
       keys.addLong(key);
     } else {
-      table.addValue(table.getSlot(keys.setLong(index, key)), SAMPLE_COUNT, -1);
+      evictedKeys[evictedCount++] = keys.setLong(index, key);
+      if (evictedCount == evictedKeys.length) {
+        releaseEvictedKeys();
+      }
     }
+  }
+
+  /** In groups, because the records of old requests have left the CPU cache. */
+  private void releaseEvictedKeys() {
+    table.prefetchRecords(evictedKeys, evictedCount, SAMPLE_COUNT);
+    for (int index = 0; index < evictedCount; index++) {
+      table.addValue(table.getSlot(evictedKeys[index]), SAMPLE_COUNT, -1);
+    }
+    evictedCount = 0;
   }
 }
