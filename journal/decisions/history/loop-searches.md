@@ -39,6 +39,8 @@ Times are from `ShardBenchmark` and its profiles, on a busy Xeon where `OPEN` ta
 ## Wrong guesses
 
 - **I expected the retries to be what failed `resends`.** Without any, its hottest shard still fell behind at about 400,000 requests/s, at `fc56aacb`.
+- **I expected `RWF_NOWAIT` to start no I/O.** A block trace showed reads from the loops: on Linux 7.3 a miss starts readahead. A thousand misses read 13 MB
+  from the device. With `cachestat` before each read they read nothing, and a hit takes 0.3 µs more.
 - **I expected one large cost of text IDs.** All their handling is 9% of `RESENDS`, in 25 call sites of at most 2%.
 - **The component benchmark hides a cost of large methods.** In two cluster profiles, one access to a word of a text's bytes took 2% of all loops. In the one that I traced,
   it was a `VarHandle` that the compiler had not inlined, and in only one of the three processes. The order path had over a hundred such accesses.
