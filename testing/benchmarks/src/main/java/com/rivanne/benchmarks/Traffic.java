@@ -19,7 +19,9 @@ public enum Traffic {
   /** Books of hundreds of levels a side, and sweeps of 60 times the usual quantity. */
   DEEP_SWEEPS,
   /** Prices spread over thousands of ticks, cancels of any age, and rare very large sweeps. */
-  WIDE_BOOKS;
+  WIDE_BOOKS,
+  /** Nearly uniform firms and instruments, and aggressive orders that leave the books small. */
+  ALL_FIRMS;
 
   Workload loadWorkload() {
     return switch (this) {
@@ -60,6 +62,17 @@ public enum Traffic {
               sizes = { distribution = "log_uniform", min = 1, max = 500, sweep_factor = 400 }
               """)
               .withRestingOrders(3_000_000);
+      case ALL_FIRMS ->
+          parseFlow(
+                  """
+              firm_skew = 0.1
+              instrument_skew = 0.2
+              id_schemes = { sequential = 2, prefixed = 1, random = 1 }
+              mix = { passive = 8, aggressive = 89, cancel = 3 }
+              aggressive_types = { ioc = 5, day = 95 }
+              prices = { mean_passive_offset_ticks = 2.0, aggressive_offset_ticks = 5 }
+              """)
+              .withRestingOrders(50_000);
     };
   }
 
