@@ -59,9 +59,8 @@ public final class NetsReader {
       return false;
     }
     groupOffset = groupEndOffset;
-    firm = reader.readVarInt();
+    firm = readKeyAndChange();
     asset = CASH;
-    readChange();
     cashPending = (changeHigh | changeLow) != 0;
     int positionBytes = reader.readCount();
     positionsOffset = reader.getPosition();
@@ -84,14 +83,7 @@ public final class NetsReader {
     if (reader.getPosition() >= groupEndOffset) {
       return false;
     }
-    if (hasShortVarints(2)) {
-      asset = ByteReader.toInt(reader.readVarLongPair());
-      changeLow = (reader.getSecondValue() >>> 1) ^ -(reader.getSecondValue() & 1);
-      changeHigh = Int128.extendSign(changeLow);
-    } else {
-      asset = reader.readVarInt();
-      readChange();
-    }
+    asset = readKeyAndChange();
     return true;
   }
 
@@ -131,6 +123,19 @@ public final class NetsReader {
 
   public int getGroupEndOffset() {
     return groupEndOffset;
+  }
+
+  /** Reads a firm or an asset, which it returns, and the change that follows. */
+  private int readKeyAndChange() {
+    if (!hasShortVarints(2)) {
+      int key = reader.readVarInt();
+      readChange();
+      return key;
+    }
+    int key = ByteReader.toInt(reader.readVarLongPair());
+    changeLow = (reader.getSecondValue() >>> 1) ^ -(reader.getSecondValue() & 1);
+    changeHigh = Int128.extendSign(changeLow);
+    return key;
   }
 
   private void readChange() {
