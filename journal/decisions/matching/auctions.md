@@ -14,7 +14,7 @@ Only the range check was built twice. The other options lost on paper, and have 
 | Time | Epochs, without the accelerated ones of a day close | Wall time, which decides nothing else in matching |
 | Hidden depth | Ordinary level changes: each level goes to 0 at the start, and returns at the end | A snapshot in the feed. It can arrive in the middle of a reader's paged snapshot of the same book, and all readers would no longer have one book at one sequence. |
 | A halt | A flag over the phase, so a crossed book resumes in its auction | A fourth state, with a rule for each way out of it |
-| A long uncross | One entry that suspends after about 1,000 fills, as a mass cancel does | Several entries, between which a seal or a new leader could split it |
+| A long uncross | One entry that suspends after about 250 fills, as a mass cancel does | Several entries, between which a seal or a new leader could split it |
 | Auction fills in the history | An event that states both orders, indexed under both | An unindexed fill, like a passive one. An order's filled value counts those at its own limit, which is wrong in an auction. |
 | Closing prices | Shard state until the day is archived, and then in the archive's manifest | A history event, which every block format and reader would need |
 | A stale order outside a moved band | The first order that reaches it cancels it | Cancelling when the band is set, though resting orders are promised to stay; skipping it, which crosses the book; an auction, which stops trading for two minutes and may trade outside the band |
@@ -40,6 +40,11 @@ on 32 CPUs, and two copies of one build differed by up to 4.5%. For ranges, a te
 
 **Wrong guess.** That checking only the orders that cross would be cheapest. That version had an unpredictable branch and read three further objects,
 and the arithmetic that it saved costs less. The two causes were not measured apart.
+
+**On the cluster.** Switching the ranges of all instruments on and off every 5 s showed nothing: the loops' busy time varied by a third with the host.
+So the even shards had ranges while the odd ones had none, and the halves swapped five times. The host then affects both alike. With `open` at 700,000/s on 16 CPUs,
+and both ranges at 100%, applying a request took 2.3, 2.0, 2.0, 2.0 and 2.0% longer with ranges. That is the geometric mean of each two consecutive periods, at about 1,050 ns
+a request. Applying is only a part of a loop's work, so the limit of 3% holds.
 
 ## Cost of an uncross
 

@@ -90,3 +90,20 @@ step; one later run had no trap there. Others remain: `EventLog.isBacklogged`, `
 - Indexing an order only once it has outlived a ring buffer of new orders, while cancels are rare. It would save about 30 of the 300 lines.
 - All book headers of a shard in one aligned array, which would save about 60.
 - Encoding a report without `ExecutionReport`. The generator's own code has under a tenth of a report's samples.
+
+## A later attempt
+
+Each variant ran against its base in one JVM on a Xeon, in alternating slices. None was kept or committed.
+
+| Variant | Flow | Time |
+|---|---|---|
+| An index of up to 8,192 slots bypasses its recent entries and buffers | The book alone, `QUOTING`, one instrument | 0.94, 1.01 |
+| A pool of one page skips the page table | The same | 0.97 |
+| Both | The same | 0.98 |
+| A small store is preloaded too, unless one instrument has the requests | A loop's shards, `ALL_FIRMS` | 1.02 |
+| The same, without the second order of each queue | The same | 1.08 |
+
+In the first of these runs, the unchanged book took 129 ns for a command and exchange-core 298. In separate JVMs they took 118 to 137 and 180 to 270.
+
+A snapshot sorted the first order of each queue as a boxed handle, and each comparison read two records. Wide books have hundreds of thousands of queues, and that
+sort was about 4% of the samples outside the loops. It now sorts primitive keys; the gain was not measured alone.

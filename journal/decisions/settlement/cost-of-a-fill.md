@@ -32,3 +32,31 @@ rise from delta to delta removed that chain, and the time stayed the same. They 
 
 **Not built:** runs of fixed-width fields instead of Golomb codes. By counting instructions they would save 90 ns more, and add about a tenth to the
 bytes, which the disk cannot spare.
+
+## The rest of a ledger node
+
+- **A warm-up.** The warm-up of the other roles would compile the whole order path in five more processes. So a ledger node runs a private ledger of three
+  nodes against mock shards for 11 s: first with large epochs, and then with 120 small ones a second.
+- **One write for an epoch's blocks.** Each block of 8 KiB was a task with two system calls, about 150 times in an epoch.
+- **Pages.** Six pages of a sixth of the firms each took 8.2 and 9.0 ms with Zipf firms, and 10.4 and 10.6 with uniform ones. Reading a group's firm and cash with one
+  load gave 7.4, 7.5, 8.9 and 9.0. An index of each chunk's groups might save 5 ms more, and was not built.
+
+## On 32 cores
+
+`all-firms` at 3M/s for 15 and 14 s on an EPYC host, one run each. The first was profiled, and the second includes other changes of the order path.
+The changes above were not run on the cluster one by one.
+
+| | `203681f7` | `4c44190f` |
+|---|---|---|
+| Steal, s | 39 | 32 |
+| Cores of the ledger nodes | 2.7 | 1.6 |
+| Of them, compilers, collectors and the leader's workers | 1.33 | 0.55 |
+| Highest lag, epochs | 16 | 7 |
+| Settlement p99, ms | 1,958 | 713 |
+| Acknowledgement p99, ms | 307 | 524 |
+
+The matching loops were then 87% busy. Some fell behind from the third to the eighth second, and settlement waited for their seals. In the later seconds the
+acknowledgement p99 was 25 to 34 ms, and the last page left at most 158 ms after its cut.
+
+**Wrong guess:** that the five replicas, which write an epoch at the same instant, delay the shards' log syncs. In `open`, the mean round trip to a shard was
+6.8 ms just after a cut and 5.8 at its lowest. In `all-firms` it did not depend on the cut.
