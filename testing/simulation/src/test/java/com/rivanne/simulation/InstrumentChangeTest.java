@@ -15,7 +15,7 @@ import com.rivanne.cluster.control.InstrumentChange.TickChange;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
 import com.rivanne.operator.OperatorSession;
-import com.rivanne.operator.control.ChangeClient;
+import com.rivanne.operator.change.ChangeClient;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.ReportKind;

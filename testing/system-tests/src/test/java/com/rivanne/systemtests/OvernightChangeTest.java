@@ -79,6 +79,12 @@ class OvernightChangeTest extends UpFixture {
     readOutput("schedule clear");
     assertThat(submitOrder("AAA", "20.01")).contains("accepted");
     assertThat(submitOrder("CCC", "20.01")).contains("instrument_delisted");
+    assertThat(readOutput("instrument tick --all --id t --day 3 --tick-size 1"))
+        .contains("AAA", "BBB", "NEW")
+        .doesNotContain("CCC");
+    assertThat(readOutput("instrument withdraw --all --id t"))
+        .hasLineCount(4)
+        .doesNotContain("scheduled");
     commands.assertAuditPasses();
   }
 

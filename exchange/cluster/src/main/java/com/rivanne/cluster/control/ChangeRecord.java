@@ -30,6 +30,10 @@ public record ChangeRecord(int instrumentId, InstrumentChange change, State stat
     return state == State.SCHEDULED || state == State.ADJUSTING;
   }
 
+  public boolean isAppliedDelisting() {
+    return state == State.APPLIED && change.terms() instanceof InstrumentChange.Delisting;
+  }
+
   public ChangeRecord withState(State newState, long newEpoch) {
     return new ChangeRecord(instrumentId, change, newState, newEpoch);
   }

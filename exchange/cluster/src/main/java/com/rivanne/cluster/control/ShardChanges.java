@@ -22,7 +22,7 @@ public record ShardChanges(
     Map<Integer, Condition> conditionsByInstrument,
     List<ChangeRecord> records)
     implements ControlResponse {
-  /** Beyond this, a shard forgets the oldest finished changes of closed days. */
+  /** Beyond this, a shard forgets the oldest finished changes of closed days, except delistings. */
   public static final int MAX_RECORD_COUNT = 20_000;
 
   static final int TYPE = 40;
@@ -43,7 +43,7 @@ public record ShardChanges(
 
   /** Returns whether a retry of {@code record} is refused for its day, should it be forgotten. */
   public boolean isForgettable(ChangeRecord record) {
-    return !record.isPending() && record.change().day() < openDay;
+    return !record.isPending() && !record.isAppliedDelisting() && record.change().day() < openDay;
   }
 
   /** Returns why the shard refuses {@code command}, or null. A repeat has no problem. */

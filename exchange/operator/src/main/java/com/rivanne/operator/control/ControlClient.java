@@ -61,7 +61,7 @@ public final class ControlClient {
   }
 
   /** Returns a state that reflects every command that was completed before this call. */
-  CompletableFuture<ShardChanges> readChanges() {
+  public CompletableFuture<ShardChanges> readChanges() {
     return sendRequest(ControlRequest.createChangeRead(shard), ShardChanges.class);
   }
 

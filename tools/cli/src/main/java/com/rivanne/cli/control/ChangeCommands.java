@@ -12,15 +12,18 @@ import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.operator.OperatorException;
-import com.rivanne.operator.control.ChangeClient;
-import com.rivanne.operator.control.ChangeSummary;
+import com.rivanne.operator.change.ChangeClient;
+import com.rivanne.operator.change.ChangeSummary;
 import com.rivanne.operator.control.VenueControls;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,7 +74,7 @@ final class ChangeCommands {
           change.epoch());
     }
 
-    private static List<ChangeRecord> awaitRecords(CompletableFuture<List<ChangeRecord>> call) {
+    static List<ChangeRecord> awaitRecords(CompletableFuture<List<ChangeRecord>> call) {
       try {
         return call.join();
       } catch (CompletionException exception) {
@@ -97,9 +100,30 @@ final class ChangeCommands {
         description = "The change's name, such as that of its notice. A repeat changes nothing.")
     String changeId = "";
 
-    final List<InstrumentConfig> selectInstruments(ClusterConfig config) {
+    /** With {@code --all}, {@code filter} gets each instrument's changes. */
+    final List<InstrumentConfig> selectInstruments(
+        ChangeClient client, ClusterConfig config, Predicate<List<ChangeRecord>> filter) {
       List<InstrumentConfig> named = selection.resolveInstruments(config);
-      return named == null ? config.instruments() : named;
+      if (named != null) {
+        return named;
+      }
+      Map<Integer, List<ChangeRecord>> recordsByInstrument =
+          awaitRecords(client.listChanges()).stream()
+              .collect(Collectors.groupingBy(ChangeRecord::instrumentId));
+      List<InstrumentConfig> selected =
+          config.instruments().stream()
+              .filter(
+                  instrument ->
+                      filter.test(recordsByInstrument.getOrDefault(instrument.id(), List.of())))
+              .toList();
+      if (selected.isEmpty()) {
+        throw new InputException("--all selects no instrument for the ID '" + changeId + "'");
+      }
+      return selected;
+    }
+
+    final boolean hasChangeId(List<ChangeRecord> records) {
+      return records.stream().anyMatch(record -> record.change().id().equals(changeId));
     }
   }
 
@@ -125,7 +149,14 @@ final class ChangeCommands {
       } catch (IllegalArgumentException exception) {
         throw new InputException(String.valueOf(exception.getMessage()));
       }
-      return client.submitChange(selectInstruments(config), change);
+      return client.submitChange(
+          selectInstruments(
+              client, config, records -> hasChangeId(records) || !isDelisted(records)),
+          change);
+    }
+
+    private static boolean isDelisted(List<ChangeRecord> records) {
+      return records.stream().anyMatch(ChangeRecord::isAppliedDelisting);
     }
 
     @Override
@@ -196,7 +227,7 @@ final class ChangeCommands {
   static final class WithdrawCommand extends SelectingCommand {
     @Override
     CompletableFuture<List<ChangeRecord>> callCluster(ChangeClient client, ClusterConfig config) {
-      return client.withdrawChange(selectInstruments(config), changeId);
+      return client.withdrawChange(selectInstruments(client, config, this::hasChangeId), changeId);
     }
   }
 

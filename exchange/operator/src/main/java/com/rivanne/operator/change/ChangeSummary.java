@@ -1,4 +1,4 @@
-package com.rivanne.operator.control;
+package com.rivanne.operator.change;
 
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ChangeRecord;

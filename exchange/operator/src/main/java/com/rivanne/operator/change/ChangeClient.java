@@ -1,4 +1,4 @@
-package com.rivanne.operator.control;
+package com.rivanne.operator.change;
 
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ChangeCommand;
@@ -11,6 +11,7 @@ import com.rivanne.cluster.control.ShardChanges;
 import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.operator.control.ControlClient;
 import com.rivanne.operator.read.LedgerClient;
 import java.time.Duration;
 import java.util.Comparator;
