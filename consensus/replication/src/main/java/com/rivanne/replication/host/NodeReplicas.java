@@ -14,6 +14,8 @@ public final class NodeReplicas {
   private final Map<Integer, ReplicaHost> hostByLoopIndex = new ConcurrentSkipListMap<>();
   private final ReplicaProvisioner provisioner;
   private final LeadershipFlags leadershipFlags;
+  private final UploadPacer uploadPacer =
+      new UploadPacer(() -> getLoads().stream().mapToLong(ReplicaLoad::appendedBytes).sum());
 
   NodeReplicas(ReplicaProvisioner provisioner, int loopCount) {
     this.provisioner = provisioner;
@@ -65,6 +67,10 @@ public final class NodeReplicas {
 
   LeadershipFlags getLeadershipFlags() {
     return leadershipFlags;
+  }
+
+  UploadPacer getUploadPacer() {
+    return uploadPacer;
   }
 
   void addHost(int loopIndex, ReplicaHost host) {

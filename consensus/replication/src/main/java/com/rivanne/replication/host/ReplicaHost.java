@@ -233,6 +233,7 @@ public final class ReplicaHost {
     if (context.loop().getTimeNs() - delayMonitor.getCheckTimeNs() >= HEALTH_CHECK_INTERVAL_NS) {
       delayMonitor.checkDelays((tickCount - checkedTickCount) * TICK_NS);
       checkedTickCount = tickCount;
+      nodeReplicas.getUploadPacer().sampleLogs(delayMonitor.getCheckTimeNs());
       HeapBudget budget = nodeReplicas.computeHeapBudget(context.host());
       context.disk().setMemoryLow(budget.isExceeded());
       context.disk().setStateNearHeapLimit(budget.isStateNearLimit());

@@ -16,6 +16,8 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.WorkerKind;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
@@ -32,6 +34,8 @@ final class SnapshotUpload implements ConnectionHandler {
   private byte[] state = {};
   private byte[] metadata = {};
   private int unansweredCount;
+  // Only the first has reserved its bytes, so the node's uploads take turns.
+  private final Queue<SnapshotMessage> unsentResponses = new ArrayDeque<>();
 
   SnapshotUpload(LoopContext context, NodeReplicas replicas) {
     this.loop = context.loop();
@@ -140,8 +144,34 @@ final class SnapshotUpload implements ConnectionHandler {
   }
 
   private void sendResponse(Connection connection, SnapshotMessage response) {
+    unsentResponses.add(response);
+    if (unsentResponses.size() == 1) {
+      paceResponses(connection);
+    }
+  }
+
+  private void paceResponses(Connection connection) {
+    while (!unsentResponses.isEmpty() && !connection.isClosed()) {
+      long delayNs =
+          unsentResponses.element() instanceof SnapshotMessage.Chunk(byte[] bytes)
+              ? replicas.getUploadPacer().reserveBytes(bytes.length, loop.getTimeNs())
+              : 0;
+      if (delayNs > 0) {
+        loop.schedule(
+            delayNs,
+            () -> {
+              sendFirstResponse(connection);
+              paceResponses(connection);
+            });
+        return;
+      }
+      sendFirstResponse(connection);
+    }
+  }
+
+  private void sendFirstResponse(Connection connection) {
     unansweredCount--;
-    response.sendTo(connection);
+    unsentResponses.remove().sendTo(connection);
   }
 
   private static void checkRange(long position, int length, long endPosition) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * without progress the next round asks for a newer snapshot, because a merge may have deleted the
  * file on every peer.
  *
- * <p>A download fetches up to four groups at a time for each event loop, each at up to 100 MiB/s.
+ * <p>A download fetches up to four groups at a time for each event loop, each at up to 100 MiB/s
+ * unless {@code UploadPacer} limits a busy source.
  * Its source keeps up to 64 MiB of the log that follows the snapshot.
  */
 public final class SnapshotDownload {
