@@ -20,6 +20,7 @@ import com.rivanne.gateway.peer.ConnectivityMonitor;
 import com.rivanne.gateway.peer.RateUsageExchange;
 import com.rivanne.gateway.session.SessionRegistry;
 import com.rivanne.protocol.wire.MessageEncoder;
+import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
@@ -42,6 +43,7 @@ public final class Gateway {
   // By loop index. Each element is written and read only on its loop.
   private final VenueListing[] listings;
   private final ShardRouter[] routers;
+  private final SessionRegistry[] registries;
 
   private final Activity[] activities;
   // By loop index. Each loop writes its element at each tick.
@@ -59,6 +61,7 @@ public final class Gateway {
     activities = new Activity[loopCount];
     listings = new VenueListing[loopCount];
     routers = new ShardRouter[loopCount];
+    registries = new SessionRegistry[loopCount];
     connectedShardCounts = new AtomicIntegerArray(loopCount);
   }
 
@@ -111,6 +114,14 @@ public final class Gateway {
   /** Adds a loop's counters to {@code total}. Call in a task queued on that loop. */
   public void collectActivity(int loopIndex, Activity total) {
     total.addActivity(activities[loopIndex]);
+  }
+
+  /** Makes a loop's oldest session reconnect, for a warm-up. Call in a task queued on that loop. */
+  public void closeOldestSession(int loopIndex) {
+    registries[loopIndex].getSessions().stream()
+        .findFirst()
+        .ifPresent(
+            session -> session.closeWithError(SessionError.Code.UNAVAILABLE, "log on again"));
   }
 
   /** Refuses logons from now on, and ends each session once it has its results. Thread-safe. */
@@ -172,6 +183,7 @@ public final class Gateway {
     SessionRegistry registry = new SessionRegistry(context);
     ShardRouter router = new ShardRouter(loopIndex, context, view, registry);
     routers[loopIndex] = router;
+    registries[loopIndex] = registry;
     SessionProtocol protocol = new SessionProtocol(context, registry, router);
     protocol.announceGateways(view);
     balancer.addMover(new SessionMover(context.loop(), registry, protocol, router));

@@ -20,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.IOUtils;
 
 /**
- * Sends every kind of traffic through a {@link PrivateCluster}, while shards move and event loops
- * stall. A ledger node runs {@link LedgerWarmUp} instead. See
+ * Sends every kind of traffic through a {@link PrivateCluster}, while shards move, sessions
+ * reconnect and event loops stall. A ledger node runs {@link LedgerWarmUp} instead. See
  * journal/decisions/performance/deoptimization.md.
  */
 public final class NodeWarmUp implements WarmUp {
@@ -62,7 +62,7 @@ public final class NodeWarmUp implements WarmUp {
       ClientCredential credential = cluster.startNodes();
       var auctions = new AuctionOperator(cluster.connectOperator(), OPERATOR_TIMEOUT, _ -> {});
       return new StallingLoad(
-              credential, cluster.listEventLoops(), cluster::moveShards, auctions, failure)
+              credential, cluster.listEventLoops(), cluster::runStep, auctions, failure)
           .runWorkload(workload, duration);
     }
   }
