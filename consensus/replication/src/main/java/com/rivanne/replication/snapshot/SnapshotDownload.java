@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * file on every peer.
  *
  * <p>A download fetches up to four groups at a time for each event loop, each at up to 100 MiB/s
- * unless {@code UploadPacer} limits a busy source.
- * Its source keeps up to 64 MiB of the log that follows the snapshot.
+ * unless {@code UploadPacer} limits a busy source. Its source keeps up to 64 MiB of the log that
+ * follows the snapshot.
  */
 public final class SnapshotDownload {
   private final LoopContext context;
