@@ -182,13 +182,17 @@ final class DuplicateDetector {
     return lookup != Lookup.PENDING;
   }
 
+  /** Returns true only if the open day has used the request's original ID. Flushes no keys. */
+  boolean hasEndedOriginal(OrderRequest request) {
+    return endedIds.containsId(
+        request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
+  }
+
   /** Returns {@link OriginalUse#UNRESOLVED} while a search is unfinished. */
   OriginalUse findOriginalUse(OrderRequest request, Caller caller) {
     ClientOrderId id = request.getOriginalClientOrderId();
     boolean ofOpenDay = dayEnds.isOfOpenDay(request);
-    if (ofOpenDay
-        && !isAboveHighest(request, id)
-        && endedIds.containsId(request.getFirm(), request.getInstrumentId(), id)) {
+    if (ofOpenDay && !isAboveHighest(request, id) && hasEndedOriginal(request)) {
       return OriginalUse.USED;
     }
     Lookup lookup = findId(request, id, caller);

@@ -40,7 +40,8 @@ final class EventLog {
   private long fileStartBlockNumber;
   private int blockVersion = EventFormat.VARINT_VERSION;
   private long windowStartTimeUs;
-  private boolean hot;
+  // Earlier blocks are left for the writer to pack.
+  private long hotEndBlockNumber;
 
   EventLog(HistoryConfig config, Workers workers, Directory directory) {
     this.config = config;
@@ -121,20 +122,28 @@ final class EventLog {
   void startNextBlock(long firstSequence, long fillCount, long timeUs) {
     if (!(encoder instanceof EventRows rows)) {
       cachedBlocks.add(new CompleteBlock(encoder.copyBlock()));
-    } else if (hot && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT) {
+    } else if (openBlockNumber < hotEndBlockNumber
+        && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT) {
       cachedBlocks.add(new CompleteBlock(rows));
       encoder = rows.createSuccessor();
     } else {
       cachedBlocks.add(buffers.createBlock(BlockPacker.packIntoThreadBuffer(rows)));
     }
     if (++openBlockNumber % RATE_WINDOW_BLOCK_COUNT == 0) {
-      hot = timeUs - windowStartTimeUs < RATE_WINDOW_BLOCK_COUNT * config.hotBlockDurationUs();
+      if (timeUs - windowStartTimeUs < RATE_WINDOW_BLOCK_COUNT * config.hotBlockDurationUs()) {
+        markHot();
+      }
       windowStartTimeUs = timeUs;
     }
     startBlock(firstSequence, fillCount);
     if (openBlockNumber - submittedBlockCount >= config.blocksPerWrite()) {
       submitCompleteBlocks();
     }
+  }
+
+  /** Leaves the packing of the next blocks to the writer, whatever their rate. */
+  void markHot() {
+    hotEndBlockNumber = openBlockNumber + RATE_WINDOW_BLOCK_COUNT;
   }
 
   /** Hands every complete block to the writer, so that its later tasks find them in the files. */

@@ -89,6 +89,7 @@ final class HistoryKeys {
    * Nothing that an accessor has returned may be used afterwards.
    */
   Runnable lendBuffer() {
+    log.markHot();
     finishLentFlush();
     KeyBatch lent = batch;
     boolean hasSpare = lentBatch != null && lentBatch.getCapacity() > capacity;

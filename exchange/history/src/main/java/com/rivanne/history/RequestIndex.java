@@ -104,8 +104,8 @@ public final class RequestIndex {
       return Lookup.PENDING;
     }
     Verdict logged = loggedVerdicts.getVerdict();
-    if (!logged.isDefault()) {
-      logged.resolveReference(request, duplicates.getRecentResults(), days.getDayEnds());
+    if (logged.hasOwnUse(OwnUse.REFERENCE)) {
+      logged.resolveOwnReference(request, duplicates.getRecentResults(), days.getDayEnds());
     }
     ownUseLogged = !logged.hasOwnUse(OwnUse.UNRESOLVED);
     if (!ownUseLogged && !duplicates.resolveOwnId(request, Caller.APPLY, searchedVerdict)) {
@@ -171,7 +171,11 @@ public final class RequestIndex {
 
   /** Finds whether the request's original ID has one of two uses. */
   private Lookup findOriginalUse(OrderRequest request, OriginalUse first, OriginalUse second) {
-    OriginalUse use = loggedVerdicts.getVerdict().getOriginalUse();
+    Verdict logged = loggedVerdicts.getVerdict();
+    if (logged.hasOriginalUse(OriginalUse.REFERENCE)) {
+      logged.resolveOriginalReference(request, duplicates.getRecentResults(), days.getDayEnds());
+    }
+    OriginalUse use = logged.getOriginalUse();
     if (use == OriginalUse.UNRESOLVED) {
       use = duplicates.findOriginalUse(request, Caller.APPLY);
     }

@@ -117,18 +117,21 @@ final class Verdict {
     sendDay = dayEnds.getRequestDay(request);
   }
 
-  /** Replaces a reference by what {@code results}, which are all of the open day, say. */
-  void resolveReference(OrderRequest request, RecentResults results, DayEnds dayEnds) {
+  /** Replaces the own reference by what {@code results}, which are all of the open day, say. */
+  void resolveOwnReference(OrderRequest request, RecentResults results, DayEnds dayEnds) {
     long result = results.getResult(distance);
-    if (hasOriginalUse(OriginalUse.REFERENCE)) {
-      boolean used = result != RecentResults.NO_RESULT && dayEnds.isOfOpenDay(request);
-      setOriginalUse(used ? OriginalUse.USED : OriginalUse.UNRESOLVED);
-    }
-    if (hasOwnUse(OwnUse.REFERENCE) && result != RecentResults.NO_RESULT) {
+    if (result != RecentResults.NO_RESULT) {
       setEqualRepeat(request, result, dayEnds);
-    } else if (hasOwnUse(OwnUse.REFERENCE)) {
+    } else {
       setOwnUse(OwnUse.UNRESOLVED);
     }
+  }
+
+  /** As {@link #resolveOwnReference}. A request that finds its order live needs no call. */
+  void resolveOriginalReference(OrderRequest request, RecentResults results, DayEnds dayEnds) {
+    boolean used =
+        results.getResult(distance) != RecentResults.NO_RESULT && dayEnds.isOfOpenDay(request);
+    setOriginalUse(used ? OriginalUse.USED : OriginalUse.UNRESOLVED);
   }
 
   void writeTo(ByteWriter writer) {

@@ -413,7 +413,11 @@ public final class VerdictWriter {
       verdict.distance = (int) getDistance(uses.originalCarrier);
       return true;
     }
+    // The ended IDs spare a second cancel of an order the flush, which would take in the first.
     return !needsOriginalLookup(request)
+        || (!isFlushed(uses.originalUser)
+            && dayEnds.isOfOpenDay(request)
+            && duplicates.hasEndedOriginal(request))
         || resolveOriginalId(request, uses.originalUser, uses.originalCarrier);
   }
 
