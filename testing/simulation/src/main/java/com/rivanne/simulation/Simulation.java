@@ -8,6 +8,7 @@ import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.StatusCollector;
+import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
@@ -25,8 +26,10 @@ import com.rivanne.testkit.Simulator;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -179,13 +182,17 @@ public final class Simulation {
     var checker = new CreditChecker(reference, closeEpochs);
     int overshootCount = checker.checkLimits(run.history(), periods);
     run.coverage().addCount("orders over a credit limit", overshootCount);
-    var expected = checker.computeExposures(periods, cluster.getConfig().firmCount());
+    // An order can still end, so each comparison takes the reports so far.
+    Supplier<Map<Integer, FirmExposure>> expected =
+        () ->
+            new CreditChecker(reference, closeEpochs)
+                .computeExposures(periods, cluster.getConfig().firmCount());
     waitUntil(
-        "the shards have the exposures " + expected,
-        () -> expected.equals(operator.readFromShards(reader.getClient())));
+        "the shards have the exposures " + expected.get(),
+        () -> expected.get().equals(operator.readFromShards(reader.getClient())));
     waitUntil(
-        "the ledger has the exposures " + expected,
-        () -> expected.equals(operator.readFromLedger()));
+        "the ledger has the exposures " + expected.get(),
+        () -> expected.get().equals(operator.readFromLedger()));
   }
 
   private Outcome createOutcome(Subscription reference) {
