@@ -5,6 +5,8 @@ import static com.rivanne.codec.BitMixer.mixBits;
 import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.BitUtil;
@@ -16,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  * overloaded shard would serve less the more it refused. Owned by the shard's event loop.
  *
  * <p>A generation holds each counter's highest ID at its start, and a Bloom filter of the own IDs
- * of its requests. An ID above the former and not in the latter has never been an own ID. The last
- * two generations are kept. The filter is enabled only while it saves searches.
+ * of its requests. An ID above the former, and in no filter from there on, has never been an own ID.
+ * The filter is enabled only while it saves searches.
  */
 final class UnusedIdFilter {
+  // With the default size, they reach back 3.5 million requests. A cancel is that late only if its
+  // client has a backlog of seconds.
+  private static final int MAX_GENERATION_COUNT = 8;
   private static final long MISS_WINDOW_US = TimeUnit.SECONDS.toMicros(1);
   private static final long IDLE_TIMEOUT_US = TimeUnit.SECONDS.toMicros(10);
   // Allocating the filter for so many keys costs about one search.
@@ -70,9 +75,10 @@ final class UnusedIdFilter {
   private final Supplier<MemoryKeyHasher> hasher;
   private final Supplier<Supplier<FirmIdTable>> highestIds;
   private final int generationKeyCount;
+  // Oldest first. The last is current.
+  private final List<Generation> generations = new ArrayList<>();
   // Null while the filter is disabled.
   private @Nullable Generation current;
-  private @Nullable Generation previous;
   private int keyCount;
   private int missCount;
   private long timeUs;
@@ -99,7 +105,7 @@ final class UnusedIdFilter {
 
   void disable() {
     current = null;
-    previous = null;
+    generations.clear();
   }
 
   /** Notes that a search has not found an ID within its counter's unindexed range. */
@@ -129,24 +135,26 @@ final class UnusedIdFilter {
    * id} as its own.
    */
   boolean excludesId(OrderRequest request, ClientOrderId id) {
-    if (current == null || current.mightContainKey(request, id)) {
-      return false;
-    }
     int counter = FirmIdTable.getCounter(request.getFirm(), id);
-    boolean isExcluded =
-        current.earlierIds.isAbove(counter, id)
-            || (previous != null
-                && previous.earlierIds.isAbove(counter, id)
-                && !previous.mightContainKey(request, id));
-    if (isExcluded) {
-      lastUseTimeUs = timeUs;
+    for (int index = generations.size() - 1; index >= 0; index--) {
+      Generation generation = generations.get(index);
+      if (generation.mightContainKey(request, id)) {
+        return false;
+      }
+      if (generation.earlierIds.isAbove(counter, id)) {
+        lastUseTimeUs = timeUs;
+        return true;
+      }
     }
-    return isExcluded;
+    return false;
   }
 
   private void startGeneration() {
-    previous = current;
+    if (generations.size() == MAX_GENERATION_COUNT) {
+      generations.removeFirst();
+    }
     current = new Generation(hasher.get(), highestIds.get().get(), generationKeyCount);
+    generations.add(current);
     keyCount = 0;
   }
 }

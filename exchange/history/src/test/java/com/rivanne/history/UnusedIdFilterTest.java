@@ -27,14 +27,14 @@ class UnusedIdFilterTest {
     idPrefix = prefix;
     addIds(GENERATION_KEY_COUNT);
     filter.recordMiss();
-    addIds(GENERATION_KEY_COUNT);
+    addIds(4 * GENERATION_KEY_COUNT);
 
-    for (int round = 0; round < 40; round++) {
+    for (int round = 0; round < 60; round++) {
       addIds(37);
 
       assertThat(countExcludedIds(0, endIndex / 2)).isZero();
-      assertThat(countExcludedIds(endIndex + 1 - 2 * GENERATION_KEY_COUNT, GENERATION_KEY_COUNT))
-          .isGreaterThan(GENERATION_KEY_COUNT * 98 / 100);
+      assertThat(countExcludedIds(endIndex + 1 - 8 * GENERATION_KEY_COUNT, 4 * GENERATION_KEY_COUNT))
+          .isGreaterThan(4 * GENERATION_KEY_COUNT * 98 / 100);
     }
   }
 
