@@ -143,7 +143,7 @@ final class DuplicateDetector {
     ClientOrderId id = request.getClientOrderId();
     instrumentIdBounds.addId(request, id);
     keys.addOwnId(request.getFirm(), request.getInstrumentId(), id);
-    unusedIds.addOwnId(request);
+    unusedIds.addId(request, id);
     releaseSearches(request, id);
     // A client that does not wait for the rejection of a replace will name its ID next.
     if (endedIds.isEnabled() && request.getAction() == Action.REPLACE) {
@@ -156,6 +156,7 @@ final class DuplicateDetector {
     ClientOrderId id = request.getOriginalClientOrderId();
     instrumentIdBounds.addId(request, id);
     keys.addUsedUpId(request.getFirm(), request.getInstrumentId(), id);
+    unusedIds.addId(request, id);
     releaseSearches(request, id);
     addEndedId(request.getFirm(), request.getInstrumentId(), id);
   }
@@ -184,7 +185,7 @@ final class DuplicateDetector {
 
   /** Returns true only if the open day has used the request's original ID. Flushes no keys. */
   boolean hasEndedOriginal(OrderRequest request) {
-    return endedIds.containsId(
+    return !unusedIds.excludesId(request, request.getOriginalClientOrderId()) && endedIds.containsId(
         request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
   }
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * its cancel or its resend would need a {@link RisingIdSearch}, which costs about 50 orders. So an
  * overloaded shard would serve less the more it refused. Owned by the shard's event loop.
  *
- * <p>A generation holds each counter's highest ID at its start, and a Bloom filter of the own IDs
- * of its requests. An ID above the former, and in no filter from there on, has never been an own ID.
+ * <p>A generation holds each counter's highest ID at its start, and a Bloom filter of the IDs
+ * that its requests use. An ID above the former, and in no filter from there on, is unused.
  * The filter is enabled only while it saves searches.
  */
 final class UnusedIdFilter {
@@ -33,6 +33,7 @@ final class UnusedIdFilter {
   private static final int KEYS_PER_WORD = 2;
   private static final int BITS_PER_KEY = 5;
   private static final int BIT_INDEX_BITS = 6;
+  private static final int BUFFER_SIZE = 64;
 
   private static final class Generation {
     private final MemoryKeyHasher hasher;
@@ -45,9 +46,10 @@ final class UnusedIdFilter {
       words = new long[BitUtil.findNextPositivePowerOfTwo(keyCount / KEYS_PER_WORD)];
     }
 
-    void addKey(OrderRequest request, ClientOrderId id) {
-      long hash = hashKey(request, id);
-      words[getWordIndex(hash)] |= getBits(hash);
+    void addHashes(long[] hashes, int hashCount) {
+      for (int index = 0; index < hashCount; index++) {
+        words[getWordIndex(hashes[index])] |= getBits(hashes[index]);
+      }
     }
 
     boolean mightContainKey(OrderRequest request, ClientOrderId id) {
@@ -55,7 +57,7 @@ final class UnusedIdFilter {
       return (~words[getWordIndex(hash)] & getBits(hash)) == 0;
     }
 
-    private long hashKey(OrderRequest request, ClientOrderId id) {
+    long hashKey(OrderRequest request, ClientOrderId id) {
       return mixBits(hasher.hashKey(request.getFirm(), request.getInstrumentId(), id));
     }
 
@@ -79,6 +81,9 @@ final class UnusedIdFilter {
   private final List<Generation> generations = new ArrayList<>();
   // Null while the filter is disabled.
   private @Nullable Generation current;
+  // Of the latest keys, which enter the current generation together so that their misses overlap.
+  private final long[] bufferedHashes = new long[BUFFER_SIZE];
+  private int bufferedCount;
   private int keyCount;
   private int missCount;
   private long timeUs;
@@ -106,6 +111,7 @@ final class UnusedIdFilter {
   void disable() {
     current = null;
     generations.clear();
+    bufferedCount = 0;
   }
 
   /** Notes that a search has not found an ID within its counter's unindexed range. */
@@ -120,21 +126,21 @@ final class UnusedIdFilter {
     }
   }
 
-  /** Must follow each {@link HistoryKeys#addOwnId}. */
-  void addOwnId(OrderRequest request) {
+  /** Must follow each {@link HistoryKeys#addOwnId} and {@link HistoryKeys#addUsedUpId}. */
+  void addId(OrderRequest request, ClientOrderId id) {
     if (current != null) {
-      current.addKey(request, request.getClientOrderId());
+      bufferedHashes[bufferedCount++] = current.hashKey(request, id);
       if (++keyCount == generationKeyCount) {
         startGeneration();
+      } else if (bufferedCount == BUFFER_SIZE) {
+        flushBuffer();
       }
     }
   }
 
-  /**
-   * Returns true only if no request with the firm and instrument of {@code request} has had {@code
-   * id} as its own.
-   */
+  /** Returns true only if {@code id} is unused for the firm and instrument of {@code request}. */
   boolean excludesId(OrderRequest request, ClientOrderId id) {
+    flushBuffer();
     int counter = FirmIdTable.getCounter(request.getFirm(), id);
     for (int index = generations.size() - 1; index >= 0; index--) {
       Generation generation = generations.get(index);
@@ -149,7 +155,15 @@ final class UnusedIdFilter {
     return false;
   }
 
+  private void flushBuffer() {
+    if (current != null) {
+      current.addHashes(bufferedHashes, bufferedCount);
+      bufferedCount = 0;
+    }
+  }
+
   private void startGeneration() {
+    flushBuffer();
     if (generations.size() == MAX_GENERATION_COUNT) {
       generations.removeFirst();
     }

@@ -57,7 +57,7 @@ class UnusedIdFilterTest {
       OrderRequest request = createRequest(endIndex);
       ClientOrderId id = request.getClientOrderId();
       highestIds.setId(FirmIdTable.getCounter(request.getFirm(), id), id);
-      filter.addOwnId(request);
+      filter.addId(request, id);
     }
   }
 
