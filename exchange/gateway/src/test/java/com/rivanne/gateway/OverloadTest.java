@@ -180,6 +180,19 @@ class OverloadTest {
     assertThat(countResults(Reason.GATEWAY_QUEUE_FULL)).isEqualTo(refusedCount);
   }
 
+  @Test
+  void shouldKeepTheQueueShortWhenTheCapacityFalls() {
+    int capacity = 3 * CAPACITY / 5;
+    runSteps(3 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+    long earlyCount = countResults(Reason.NONE);
+
+    runSteps(2 * STEPS_PER_SECOND, 2 * CAPACITY, capacity);
+
+    assertThat(countUnanswered()).isLessThanOrEqualTo(5 * capacity);
+    assertThat(countResults(Reason.NONE) - earlyCount)
+        .isGreaterThan(2L * STEPS_PER_SECOND * capacity * 95 / 100);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {30, 60, 90, 150})
   void shouldRefuseNothingAfterStallWithinCapacity(int stallSteps) {

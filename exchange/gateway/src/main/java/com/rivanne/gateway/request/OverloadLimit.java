@@ -1,5 +1,7 @@
 package com.rivanne.gateway.request;
 
+import com.rivanne.gateway.context.LoopContext;
+
 /**
  * Shortens one shard's queue while the shard is offered more than it can serve. A long queue alone
  * does not show that: it also follows a stall or an election, and then shrinks by itself. So the
@@ -16,8 +18,9 @@ package com.rivanne.gateway.request;
  *   <li>The loop has more than 16,384 unanswered requests in all.
  * </ul>
  *
- * <p>The queue is then limited to what the shard answers in 20 ms, or in up to 200 ms if it
- * otherwise serves under 70% of its capacity. Beyond that, new orders and replaces are refused or
+ * <p>The queue is then limited to what the shard currently answers in its unloaded round trip and 20
+ * ms, or up to 200 ms if it otherwise serves under half of its capacity. All loops thus aim at the
+ * same delay, whatever their shares of the shard. Beyond that, new orders and replaces are refused or
  * held (see {@link RequestQueue}), but only for instruments that are offered more than their
  * max-min fair share of that capacity. Cancels pass, and so does a credential that holds less than
  * an equal part of the limit. The limit ends after a second without an excess, or when the leader
@@ -39,10 +42,15 @@ final class OverloadLimit {
   private static final double MIN_LIMITED_QUEUE_TICKS = 0.2;
   private static final double MAX_LIMITED_QUEUE_TICKS = 2;
 
-  // A limit below the round trip starves the shard. So it doubles after a tick in which the shard
-  // answered less than this share of its capacity despite refusals, and otherwise decays.
-  private static final double MIN_ANSWERED_SHARE = 0.7;
+  // A limit below the round trip starves the shard, and a round trip can grow. So the limit doubles
+  // after a tick in which the shard answered less than this share of its capacity despite an excess,
+  // and otherwise decays. If the highest limit does not help, the capacity has fallen.
+  private static final double MIN_ANSWERED_SHARE = 0.5;
+  private static final double CAPACITY_DECAY_FACTOR = 0.9;
   private static final double LIMIT_DECAY_FACTOR = 0.8;
+
+  // While the queue is short, the unloaded round trip may rise by this factor in a tick.
+  private static final double ROUND_TRIP_GROWTH_FACTOR = 1.05;
 
   private static final int NO_LIMIT = Integer.MAX_VALUE;
 
@@ -58,6 +66,7 @@ final class OverloadLimit {
   private int previousQueueLength;
   private int limit = NO_LIMIT;
   private double limitTicks;
+  private double unloadedRoundTripTicks = MAX_LIMITED_QUEUE_TICKS;
   // Answers in a tick: the mean of the best second since the limit started.
   private int capacity;
   private int ticksSinceExcess;
@@ -89,8 +98,9 @@ final class OverloadLimit {
     return instruments.exceedsShare(instrumentId);
   }
 
-  void recordAnswers(int count) {
+  void recordAnswers(int count, long roundTripNs) {
     answerCount += count;
+    unloadedRoundTripTicks = Math.min(unloadedRoundTripTicks, (double) roundTripNs / LoopContext.TICK_NS);
   }
 
   /** Counts a request that a fixed limit has refused, which would have lengthened the queue. */
@@ -115,6 +125,7 @@ final class OverloadLimit {
 
   /** Lifts the limit, because a new leader's queue says nothing about its capacity. */
   void clearLimit() {
+    unloadedRoundTripTicks = MAX_LIMITED_QUEUE_TICKS;
     limit = NO_LIMIT;
   }
 
@@ -124,6 +135,10 @@ final class OverloadLimit {
     appendCount(growthCounts, queueLength - previousQueueLength + overflowCount);
     previousQueueLength = queueLength;
     updateLimit(queueLength, mayStartLimit);
+    if (!watchingInstruments && answerCount > 0) {
+      unloadedRoundTripTicks =
+          Math.min(ROUND_TRIP_GROWTH_FACTOR * unloadedRoundTripTicks, MAX_LIMITED_QUEUE_TICKS);
+    }
     answerCount = 0;
     overflowCount = 0;
     ticksSinceSharing = Math.min(ticksSinceSharing + 1, WINDOW_TICKS);
@@ -143,13 +158,18 @@ final class OverloadLimit {
       limit = NO_LIMIT;
       return;
     }
+    if (starved && limitTicks == MAX_LIMITED_QUEUE_TICKS) {
+      capacity = (int) (CAPACITY_DECAY_FACTOR * capacity);
+    }
     capacity = Math.max(capacity, (int) (sumCounts(answerCounts, 0, WINDOW_TICKS) / WINDOW_TICKS));
     limitTicks =
         Math.clamp(
             limitTicks * (starved ? 2 : LIMIT_DECAY_FACTOR),
             MIN_LIMITED_QUEUE_TICKS,
             MAX_LIMITED_QUEUE_TICKS);
-    limit = Math.max(minLimit, (int) (limitTicks * capacity));
+    // The constant term evens out the shares of the loops.
+    double rate = (double) sumCounts(answerCounts, WINDOW_TICKS - EDGE_TICKS, WINDOW_TICKS) / EDGE_TICKS;
+    limit = minLimit + (int) ((unloadedRoundTripTicks + limitTicks) * rate);
   }
 
   private boolean isOverloaded(int queueLength) {

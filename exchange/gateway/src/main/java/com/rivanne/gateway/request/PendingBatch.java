@@ -177,12 +177,17 @@ final class PendingBatch {
     sendTimeNs = context.loop().getStepTimeNs();
   }
 
+  /** Returns the time since the batch was last sent. */
+  long getRoundTripNs() {
+    return context.loop().getStepTimeNs() - sendTimeNs;
+  }
+
   /** Counts {@code answeredCount} requests as answered by their shard now. */
   void recordLatency(int answeredCount) {
     long nowNs = context.loop().getStepTimeNs();
     context.activity().recordBatch(shard, answeredCount, nowNs - creationTimeNs);
     context.activity().recordHop(Hop.GATEWAY_QUEUE, sendTimeNs - creationTimeNs, answeredCount);
-    context.activity().recordHop(Hop.SHARD_ROUND_TRIP, nowNs - sendTimeNs, answeredCount);
+    context.activity().recordHop(Hop.SHARD_ROUND_TRIP, getRoundTripNs(), answeredCount);
   }
 
   void answerRemainingRequests(Reason reason) {

@@ -321,7 +321,7 @@ public final class RequestQueue {
   private void countResults(PendingBatch batch, int resultCount) {
     if (resultCount > 0) {
       lastResultTick = tick;
-      overload.recordAnswers(resultCount);
+      overload.recordAnswers(resultCount, batch.getRoundTripNs());
       batch.recordLatency(resultCount);
       uncountRequests(resultCount);
       if (inFlight.countResults(batch, resultCount)) {
