@@ -15,6 +15,7 @@
 - [One shard at a million requests a second](hot-shard.md)
 - [Preparing a hot leader's entries on other loops](entry-drafts.md)
 - [What a cluster serves under overload](overload-capacity.md)
+- [Why a backlog lowered the served rate](overload-backlogs.md)
 - [Recovery on a saturated machine](overload-recovery.md)
 - [The rate of socket writes](packet-limits.md)
 - [Running the peers under our method](peer-benchmarks.md)

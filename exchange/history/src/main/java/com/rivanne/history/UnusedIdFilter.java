@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * its cancel or its resend would need a {@link RisingIdSearch}, which costs about 50 orders. So an
  * overloaded shard would serve less the more it refused. Owned by the shard's event loop.
  *
- * <p>A generation holds each counter's highest ID at its start, and a Bloom filter of the IDs
- * that its requests use. An ID above the former, and in no filter from there on, is unused.
- * The filter is enabled only while it saves searches.
+ * <p>A generation holds each counter's highest ID at its start, and a Bloom filter of the IDs that
+ * its requests use. An ID above the former, and in no filter from there on, is unused. The filter
+ * is enabled only while it saves searches.
  */
 final class UnusedIdFilter {
   // With the default size, they reach back 3.5 million requests. A cancel is that late only if its

@@ -33,7 +33,8 @@ class UnusedIdFilterTest {
       addIds(37);
 
       assertThat(countExcludedIds(0, endIndex / 2)).isZero();
-      assertThat(countExcludedIds(endIndex + 1 - 8 * GENERATION_KEY_COUNT, 4 * GENERATION_KEY_COUNT))
+      assertThat(
+              countExcludedIds(endIndex + 1 - 8 * GENERATION_KEY_COUNT, 4 * GENERATION_KEY_COUNT))
           .isGreaterThan(4 * GENERATION_KEY_COUNT * 98 / 100);
     }
   }

@@ -18,14 +18,14 @@ import com.rivanne.gateway.context.LoopContext;
  *   <li>The loop has more than 16,384 unanswered requests in all.
  * </ul>
  *
- * <p>The queue is then limited to what the shard currently answers in its unloaded round trip and 20
- * ms, or up to 200 ms if it otherwise serves under half of its capacity. All loops thus aim at the
- * same delay, whatever their shares of the shard. Beyond that, new orders and replaces are refused or
- * held (see {@link RequestQueue}), but only for instruments that are offered more than their
- * max-min fair share of that capacity. Cancels pass, and so does a credential that holds less than
- * an equal part of the limit. The limit ends after a second without an excess, or when the leader
- * changes. Until it has started and the queue has drained, which takes about 2 s, the whole shard
- * waits.
+ * <p>The queue is then limited to what the shard currently answers in its unloaded round trip and
+ * 20 ms, or up to 200 ms if it otherwise serves under half of its capacity. All loops thus aim at
+ * the same delay, whatever their shares of the shard. Beyond that, new orders and replaces are
+ * refused or held (see {@link RequestQueue}), but only for instruments that are offered more than
+ * their max-min fair share of that capacity. Cancels pass, and so does a credential that holds less
+ * than an equal part of the limit. The limit ends after a second without an excess, or when the
+ * leader changes. Until it has started and the queue has drained, which takes about 2 s, the whole
+ * shard waits.
  */
 final class OverloadLimit {
   private static final int WINDOW_TICKS = 10;
@@ -43,7 +43,8 @@ final class OverloadLimit {
   private static final double MAX_LIMITED_QUEUE_TICKS = 2;
 
   // A limit below the round trip starves the shard, and a round trip can grow. So the limit doubles
-  // after a tick in which the shard answered less than this share of its capacity despite an excess,
+  // after a tick in which the shard answered less than this share of its capacity despite an
+  // excess,
   // and otherwise decays. If the highest limit does not help, the capacity has fallen.
   private static final double MIN_ANSWERED_SHARE = 0.5;
   private static final double CAPACITY_DECAY_FACTOR = 0.9;
@@ -100,7 +101,8 @@ final class OverloadLimit {
 
   void recordAnswers(int count, long roundTripNs) {
     answerCount += count;
-    unloadedRoundTripTicks = Math.min(unloadedRoundTripTicks, (double) roundTripNs / LoopContext.TICK_NS);
+    unloadedRoundTripTicks =
+        Math.min(unloadedRoundTripTicks, (double) roundTripNs / LoopContext.TICK_NS);
   }
 
   /** Counts a request that a fixed limit has refused, which would have lengthened the queue. */
@@ -168,7 +170,8 @@ final class OverloadLimit {
             MIN_LIMITED_QUEUE_TICKS,
             MAX_LIMITED_QUEUE_TICKS);
     // The constant term evens out the shares of the loops.
-    double rate = (double) sumCounts(answerCounts, WINDOW_TICKS - EDGE_TICKS, WINDOW_TICKS) / EDGE_TICKS;
+    double rate =
+        (double) sumCounts(answerCounts, WINDOW_TICKS - EDGE_TICKS, WINDOW_TICKS) / EDGE_TICKS;
     limit = minLimit + (int) ((unloadedRoundTripTicks + limitTicks) * rate);
   }
 
