@@ -185,8 +185,9 @@ final class DuplicateDetector {
 
   /** Returns true only if the open day has used the request's original ID. Flushes no keys. */
   boolean hasEndedOriginal(OrderRequest request) {
-    return !unusedIds.excludesId(request, request.getOriginalClientOrderId()) && endedIds.containsId(
-        request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
+    return !unusedIds.excludesId(request, request.getOriginalClientOrderId())
+        && endedIds.containsId(
+            request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
   }
 
   /** Returns {@link OriginalUse#UNRESOLVED} while a search is unfinished. */
