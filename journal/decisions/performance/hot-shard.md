@@ -28,7 +28,7 @@ busy Xeon with 8 shards. The state machine became cheaper meanwhile, which under
 | Reports packed into one buffer, and routed after the entry (61aca9dd) | | 15% | Replaced. I had blamed the route lookups, but the time was spread over copying and packing. |
 | The state machine stores a row of words for its link, and the socket's loop packs the rows (b2f58c66) | | 8% | Kept. Without offloading, the same loop packs them. |
 | A follower sends the reports | | | Not built. Feeds belong to the leader's link, and followers apply late. |
-| Admission on another thread | | | Not built. It is a third of the leader, but reads the book and the history that the apply changes. This is the next step toward 2M/s. |
+| Admission on another thread | | | Not built. It is a third of the leader, but reads the book and the history that the apply changes. [Drafts](entry-drafts.md) later moved the part that does not. |
 
 A socket moves with `tryMoveToLoop`, as a gateway's sessions do, so the gateway sees no change of leader and resends nothing. Each socket
 goes to another loop, because `news` leaves none of them idle. Raft's two sockets stay, and take 3 to 7%.
