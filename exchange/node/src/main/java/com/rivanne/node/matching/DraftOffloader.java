@@ -18,13 +18,15 @@ import java.util.function.Consumer;
  * shard's event loop. See journal/decisions/performance/entry-drafts.md.
  *
  * <p>A leader drafts for 300 ms after a sample of 30 ms in which it was {@linkplain LeaderLoad
- * hot}, or large and 16 entries behind. It does so whenever a whole entry is queued, unless the
+ * hot}, or large and 16 entries behind. It does so whenever 300 requests are queued, unless the
  * storage is short of space.
  */
 final class DraftOffloader {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long HOT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int MIN_BACKLOG_ENTRY_COUNT = 16;
+  // At the offloading rate. Fewer requests are not worth two hand-overs.
+  private static final int MAX_DRAFTS_PER_SECOND = 2000;
   // Bounds the time for which a draft keeps another loop from its shards: about 3 ms.
   private static final int MAX_DRAFT_ENTRY_COUNT = 10;
   // A search delays all of a draft's streams. After a longer one, streams can be held again for
@@ -36,6 +38,7 @@ final class DraftOffloader {
   // The one that took the last draft has the tables in its CPU cache, so it is first.
   private final List<EventLoop> otherLoops;
   private final MatchingConfig config;
+  private final int minDraftRequestCount;
   private final BatchAdmission admission;
   private final EntryBuilder builder;
   private final BatchAdmission.Listener listener;
@@ -87,6 +90,8 @@ final class DraftOffloader {
     this.loop = loop;
     this.otherLoops = new ArrayList<>(otherLoops);
     this.config = config;
+    minDraftRequestCount =
+        Math.max(2, config.minOffloadedRequestsPerSecond() / MAX_DRAFTS_PER_SECOND);
     this.admission = admission;
     this.listener = listener;
     this.preparedListener = preparedListener;
@@ -228,7 +233,7 @@ final class DraftOffloader {
     return !admission.isPaused()
         && builder.enableDrafts()
         && nowNs - pauseEndNs >= 0
-        && admission.getQueuedByteCount() >= config.targetEntryBytes();
+        && admission.getQueuedRequestCount() >= minDraftRequestCount;
   }
 
   private void offerDraft(Draft draft) {

@@ -50,5 +50,5 @@ public record MatchingConfig(
           256 << 10,
           1 << 20,
           32 << 10,
-          50_000);
+          30_000);
 }
