@@ -3,7 +3,7 @@
 ## Problem
 
 After [sockets and report packing had left it](hot-shard.md), a hot leader's loop served about 1.3M requests/s of `news` on an idle machine, and
-under 1M/s on a full one. The step to the burst made a backlog that never drained. Admission took 38% of the loop in `news`, and 48% with racing cancels.
+about 0.9M/s on a full one. The step to the burst made a backlog that never drained. Admission took 38% of the loop in `news`, and 48% with racing cancels.
 The profile was flat: no method had 3%, so no local change could give the missing third.
 
 ## Options
@@ -46,6 +46,8 @@ It is the order path's only lock: a lookup or a snapshot waits for a flush that 
 - **That one draft at a time suffices.** Preparing and looking up then alternate, and their sum was about 960 ns with racing cancels, estimated from one profile.
 - **That the lookups would hardly ever need the latest keys.** One second cancel of an order in each draft forced the whole flush back onto the loop. The ended IDs now answer it.
 - **That a rate identifies a hot shard.** One with wide books or text IDs fills its loop at 400,000/s, and never reaches the rate that would help it. The share of time that it spends applying now counts too.
+- **That the warm-up's hot instrument compiles the drafts.** On 16 CPUs, none of three nodes had the screener's optimized code after it. A draft now needs 300 requests instead of a whole entry, and 15 in the
+  warm-up. On those CPUs, whose compiler thresholds are 20 times higher, that still compiled only one of its methods on one node.
 - **That a full machine makes every stage 1.4 times slower,** which compared two flows. With one flow, a follower took 600 ns on an otherwise idle machine and 830 on a full one, with a deeper book.
 
 ## Whole clusters
