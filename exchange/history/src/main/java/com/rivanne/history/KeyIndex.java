@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.history.index.FullTable;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.HashKey;
@@ -56,6 +57,8 @@ final class KeyIndex {
   private long unkeyedEndBlock;
   // Oldest first. The last is activeTable.
   private final List<RecentTable> tables = new ArrayList<>();
+  // The same tables, without the last.
+  private final List<FullTable> fullTables = new ArrayList<>();
   // Oldest first.
   private final List<IndexSegment> segments = new ArrayList<>();
   // Merged, but possibly still in use by a search or a snapshot.
@@ -67,6 +70,8 @@ final class KeyIndex {
   private final Deque<Long> unwrittenTableNumbers = new ArrayDeque<>();
   private @Nullable RecentTable spareTable;
   private @Nullable SegmentMerge runningMerge;
+  // Whether a leader has probed the active table.
+  private boolean probed;
   private boolean backlogged;
   private boolean omissionEnabled;
 
@@ -204,9 +209,10 @@ final class KeyIndex {
    * be of request keys. Their cache misses overlap.
    */
   void flagListedHashes(long[] hashes, int hashCount, byte[] flags) {
+    probed = true;
     long sum = 0;
     for (int index = 0; index < tables.size(); index++) {
-      sum += tables.get(index).preloadHashes(hashes, hashCount);
+      sum += isInSegmentFilter(index) ? 0 : tables.get(index).preloadHashes(hashes, hashCount);
     }
     for (int index = 0; index < segments.size(); index++) {
       sum += segments.get(index).preloadHashes(hashes, hashCount);
@@ -214,11 +220,17 @@ final class KeyIndex {
     loadSink = sum;
     Arrays.fill(flags, 0, hashCount, (byte) 0);
     for (int index = 0; index < tables.size(); index++) {
-      tables.get(index).flagHashes(hashes, hashCount, flags);
+      if (!isInSegmentFilter(index)) {
+        tables.get(index).flagHashes(hashes, hashCount, flags);
+      }
     }
     for (int index = 0; index < segments.size(); index++) {
       segments.get(index).flagHashes(hashes, hashCount, flags);
     }
+  }
+
+  private boolean isInSegmentFilter(int tableIndex) {
+    return tableIndex < fullTables.size() && fullTables.get(tableIndex).isInSegmentFilter();
   }
 
   /**
@@ -267,7 +279,14 @@ final class KeyIndex {
       segments.add(new IndexSegment(directory, layout, new SegmentId(activeTableNumber, 0)));
     }
     IndexSegment segment = segments.getLast();
-    RecentTable fullTable = activeTable;
+    FullTable fullTable = new FullTable(activeTable);
+    // Otherwise a slow disk would make every request probe all the tables that wait for it.
+    if (probed && !fullTables.isEmpty()) {
+      workers.runTask(
+          workers.selectLookupWorker(0), () -> segment.addToFilterEarly(fullTable), () -> {});
+    }
+    probed = false;
+    fullTables.add(fullTable);
     activeTable = spareTable == null ? new RecentTable(layout.idsPerTableLog2()) : spareTable;
     spareTable = null;
     activeTable.clear(nextBlock);
@@ -278,6 +297,7 @@ final class KeyIndex {
         () -> segment.appendTable(fullTable, nextBlock),
         () -> {
           spareTable = tables.removeFirst();
+          fullTables.removeFirst();
           unwrittenTableNumbers.removeFirst();
           scheduleMerge();
         });

@@ -144,12 +144,34 @@ public final class IndexSegment {
   }
 
   /** Appends the entries of a full table, whose blocks are all before {@code endBlock}. */
-  public void appendTable(RecentTable table, long endBlock) {
-    EntryList entries = table.copySortedEntries();
+  public void appendTable(FullTable table, long endBlock) {
+    EntryList entries = table.getTable().getEntries().copySorted(0);
+    addToFilterOnce(table, entries);
     RunWriter writer = startRun(entries.getFirstBlock(), endBlock);
     writer.writeSlice(entries, 1);
     runFilters.add(new RunFilter(entries));
     publishRun(writer);
+  }
+
+  /** Adds a table's keys to the filter ahead of {@link #appendTable}. Any worker may call it. */
+  public void addToFilterEarly(FullTable table) {
+    addToFilterOnce(table, table.getTable().getEntries());
+  }
+
+  private synchronized void addToFilterOnce(FullTable table, EntryList entries) {
+    if (!table.isInSegmentFilter()) {
+      addToFilter(entries);
+      table.setInSegmentFilter();
+    }
+  }
+
+  void addToFilter(EntryList entries) {
+    BloomFilter target = filter;
+    for (int index = 0; index < entries.getCount(); index++) {
+      if (KeyHasher.isRequestHash(entries.getHash(index))) {
+        target.addHash(entries.getHash(index));
+      }
+    }
   }
 
   public RetainedFile syncFile() {
@@ -184,7 +206,7 @@ public final class IndexSegment {
       appender = new PacedAppender(created);
     }
     return new RunWriter(
-        appender, filter, firstBlock, endBlock, layout.getPageCountLog2(id.level()));
+        appender, firstBlock, endBlock, layout.getPageCountLog2(id.level()));
   }
 
   void publishRun(RunWriter writer) {

@@ -10,7 +10,7 @@ import java.util.function.LongConsumer;
 
 /**
  * The index entries of the newest blocks, in a chained hash table. Owned by an event loop; once the
- * table is full, another thread may call {@link #copySortedEntries}.
+ * table is full, another thread may call {@link #getEntries}.
  *
  * <p>Entries are linked into their buckets only when a key of their kind is next looked up, so a
  * follower just appends. A bucket holds a small Bloom filter of its chain, so a lookup of an absent
@@ -145,8 +145,8 @@ public final class RecentTable {
     }
   }
 
-  EntryList copySortedEntries() {
-    return entries.copySorted(0);
+  EntryList getEntries() {
+    return entries;
   }
 
   private static int getKind(long hash) {

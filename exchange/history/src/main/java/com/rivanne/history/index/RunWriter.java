@@ -5,25 +5,22 @@ import com.rivanne.storage.Checksums;
 import com.rivanne.storage.PacedAppender;
 
 /**
- * Appends one {@link IndexRun} to a file and adds its request keys to a filter. Not thread-safe.
+ * Appends one {@link IndexRun} to a file. Not thread-safe.
  */
 final class RunWriter {
   private static final int FLUSH_BYTES = 64 << 10;
 
   private final PacedAppender appender;
-  private final BloomFilter filter;
   private final IndexRun run;
   private final ByteWriter buffer = new ByteWriter();
   private int nextPage;
 
   RunWriter(
       PacedAppender appender,
-      BloomFilter filter,
       long firstBlock,
       long endBlock,
       int pageCountLog2) {
     this.appender = appender;
-    this.filter = filter;
     run = new IndexRun(firstBlock, endBlock, new int[(1 << pageCountLog2) + 1]);
     run.pageOffsets()[0] = Math.toIntExact(appender.getLength());
   }
@@ -78,9 +75,6 @@ final class RunWriter {
       }
       buffer.writeVarLong(((hash - previousHash) << blockBits) | (block - run.firstBlock()));
       previousHash = hash;
-      if (KeyHasher.isRequestHash(hash)) {
-        filter.addHash(hash);
-      }
     }
     run.pageChecksums()[nextPage] =
         Checksums.computeChecksum(buffer.getArray(), pageStart, buffer.getLength() - pageStart);

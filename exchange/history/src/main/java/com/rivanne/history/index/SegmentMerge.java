@@ -60,7 +60,9 @@ public final class SegmentMerge {
         run.readPages(input.getFile(), nextSlice * pageCount, pageCount, entries::addEntry);
       }
     }
-    writer.writeSlice(entries.copySorted(sliceCountLog2), 1 << sliceCountLog2);
+    EntryList sorted = entries.copySorted(sliceCountLog2);
+    getOutput().addToFilter(sorted);
+    writer.writeSlice(sorted, 1 << sliceCountLog2);
     nextSlice++;
     if (isComplete()) {
       getOutput().publishRun(writer);

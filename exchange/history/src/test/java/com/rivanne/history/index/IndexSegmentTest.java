@@ -20,13 +20,34 @@ class IndexSegmentTest {
   private final IndexSegment segment = new IndexSegment(disk.getRoot(), LAYOUT, ID);
 
   @Test
+  void shouldFilterATableBeforeItIsWrittenAndIgnoreItAfterItsReuse() {
+    RecentTable table = new RecentTable(LAYOUT.idsPerTableLog2());
+    table.addEntry(2, 0);
+    FullTable fullTable = new FullTable(table);
+    assertThat(segment.mightContain(2)).isFalse();
+
+    segment.addToFilterEarly(fullTable);
+
+    assertThat(fullTable.isInSegmentFilter()).isTrue();
+    assertThat(segment.mightContain(2)).isTrue();
+
+    segment.appendTable(fullTable, 1);
+    table.clear(1);
+    table.addEntry(4, 1);
+    segment.addToFilterEarly(fullTable);
+
+    assertThat(segment.searchBlocks(2, ReadMode.BLOCKING, block -> block == 0)).isTrue();
+    assertThat(segment.mightContain(4)).isFalse();
+  }
+
+  @Test
   void shouldDetectAValidPageThatOverwroteAnother() {
     RecentTable table = new RecentTable(LAYOUT.idsPerTableLog2());
     int pageCountLog2 = LAYOUT.getPageCountLog2(0);
     for (long page = 0; page < 1 << pageCountLog2; page++) {
       table.addEntry((page << (KeyHasher.HASH_BITS - pageCountLog2)) + 2 * page, 0);
     }
-    segment.appendTable(table, 1);
+    segment.appendTable(new FullTable(table), 1);
 
     assertThat(segment.searchBlocks(0, ReadMode.BLOCKING, _ -> true)).isTrue();
     int[] offsets = segment.getRuns().getFirst().pageOffsets();
