@@ -21,7 +21,7 @@ final class RecentResults {
     results = new long[BitUtil.findNextPositivePowerOfTwo(minCapacity)];
   }
 
-  /** Notes that the current request has used its ID, with this result. */
+  /** Notes that the open day has used the current request's ID, and the request's result. */
   void setResult(Reason reason, long value) {
     currentResult = reason == Reason.NONE ? value + 1 : -reason.getCode();
   }

@@ -70,7 +70,7 @@ public final class RequestIndex {
     loggedVerdicts.readNextVerdict();
   }
 
-  /** Keeps the result of the request that has just been recorded, for verdicts that refer to it. */
+  /** Keeps the result of the current request, whose ID the open day has used, for verdicts that refer to it. */
   public void cacheResult(Reason reason, long resultValue) {
     duplicates.getRecentResults().setResult(reason, resultValue);
   }
@@ -112,7 +112,20 @@ public final class RequestIndex {
       workers.suspendApply();
       return Lookup.PENDING;
     }
-    return getOwnVerdict().getOwnLookup();
+    Verdict verdict = getOwnVerdict();
+    if (verdict.hasOwnUse(OwnUse.REPEAT)) {
+      cacheRepeatedResult(request, verdict);
+    }
+    return verdict.getOwnLookup();
+  }
+
+  /** A draft refers to a request before it is known to be a repeat. */
+  private void cacheRepeatedResult(OrderRequest request, Verdict repeat) {
+    DayEnds dayEnds = days.getDayEnds();
+    // A reference implies these days.
+    if (repeat.day == dayEnds.getOpenDay() && repeat.sendDay == dayEnds.getRequestDay(request)) {
+      cacheResult(repeat.reason, repeat.resultValue);
+    }
   }
 
   /** As {@link #findResult}, for a leader's request that is not in the log. Suspends nothing. */

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.codec.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +58,27 @@ class ShardHistoryTest {
 
     assertThat(replica.history.getRequests().findResult(requests[2])).isEqualTo(Lookup.PENDING);
     assertThat(findOrderId(1035)).isEqualTo(OrderIds.createOrderId(TestReplica.SHARD, 1035));
+  }
+
+  @Test
+  void shouldResolveAReferenceToARepeatWithoutASearch() {
+    acceptOrders(replica, 1, 500);
+    long orderId = findOrderId(20);
+    RequestIndex requests = replica.history.getRequests();
+    requests.finishRequest(createOrder(20));
+    Verdict reference = new Verdict();
+    reference.setOwnUse(Verdict.OwnUse.REFERENCE);
+    reference.distance = 1;
+    ByteWriter verdicts = new ByteWriter();
+    verdicts.writeVarInt(replica.history.getDays().getOpenDay());
+    verdicts.writeVarInt(replica.history.getDays().getArchivedDay());
+    verdicts.writeVarInt(0);
+    reference.writeTo(verdicts);
+
+    requests.startVerdicts(new ByteReader(verdicts.toByteArray()));
+
+    assertThat(requests.findResult(createOrder(20))).isEqualTo(Lookup.FOUND);
+    assertThat(requests.getFoundOrderId()).isEqualTo(orderId);
   }
 
   @Test
