@@ -36,6 +36,18 @@ Times are from `ShardBenchmark` and its profiles, on a busy Xeon where `OPEN` ta
 | Text IDs in words instead of bytes | `TEXT_IDS` took 0.98 of its time. See below. |
 | A run's filter sets three bits of one word; the retry cache overlaps its misses; rare retries start no retention | Not measured alone |
 
+## Two faults that only a cluster showed
+
+- **Index tables wait for the writer.** With a slow disk, probing them took 10% of the hottest loop. A lookup worker now adds a waiting table to its segment's filter. The gain was not measured.
+- **A [draft](../performance/entry-drafts.md) can refer to a retry,** which had no cached result. Every replica then searched for the ID itself. The warm-up never takes that path, so
+  within 2 s of the burst all three nodes discarded the compiled code of applying. A retry now leaves its result too.
+
+## Open
+
+`resends` and `text-ids` do not hold 3M/s. Both write about 240 B for a request, which is over 700 MB/s. At `6a305bae`, on a host with 230 to 310 s of steal,
+they served 1.85M and 2.25M/s with a mean log sync of 8 and 13 ms. `replace-chains` served 2.93M/s there with nothing refused, and a p99 of 1.5 s.
+No run reached a steady state in which a storm could be timed. A text ID is written whole to the log, to its block, and again whenever a later block names its order.
+
 ## Wrong guesses
 
 - **I expected the retries to be what failed `resends`.** Without any, its hottest shard still fell behind at about 400,000 requests/s, at `fc56aacb`.

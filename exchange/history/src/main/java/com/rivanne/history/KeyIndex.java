@@ -1,8 +1,8 @@
 package com.rivanne.history;
 
-import com.rivanne.history.index.FullTable;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.index.FullTable;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.history.index.IndexSegment;
 import com.rivanne.history.index.KeyHasher;

@@ -70,7 +70,10 @@ public final class RequestIndex {
     loggedVerdicts.readNextVerdict();
   }
 
-  /** Keeps the result of the current request, whose ID the open day has used, for verdicts that refer to it. */
+  /**
+   * Keeps the result of the current request, whose ID the open day has used, for verdicts that
+   * refer to it.
+   */
   public void cacheResult(Reason reason, long resultValue) {
     duplicates.getRecentResults().setResult(reason, resultValue);
   }

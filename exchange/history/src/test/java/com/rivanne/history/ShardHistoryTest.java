@@ -1,6 +1,5 @@
 package com.rivanne.history;
 
-import com.rivanne.codec.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import com.rivanne.cluster.history.DigestPage;
 import com.rivanne.cluster.history.DigestRequest;
 import com.rivanne.cluster.history.HistoryResponse;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;

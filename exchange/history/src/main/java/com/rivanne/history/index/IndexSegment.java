@@ -205,8 +205,7 @@ public final class IndexSegment {
       FORMAT.writeHeader(created);
       appender = new PacedAppender(created);
     }
-    return new RunWriter(
-        appender, firstBlock, endBlock, layout.getPageCountLog2(id.level()));
+    return new RunWriter(appender, firstBlock, endBlock, layout.getPageCountLog2(id.level()));
   }
 
   void publishRun(RunWriter writer) {

@@ -4,9 +4,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.storage.Checksums;
 import com.rivanne.storage.PacedAppender;
 
-/**
- * Appends one {@link IndexRun} to a file. Not thread-safe.
- */
+/** Appends one {@link IndexRun} to a file. Not thread-safe. */
 final class RunWriter {
   private static final int FLUSH_BYTES = 64 << 10;
 
@@ -15,11 +13,7 @@ final class RunWriter {
   private final ByteWriter buffer = new ByteWriter();
   private int nextPage;
 
-  RunWriter(
-      PacedAppender appender,
-      long firstBlock,
-      long endBlock,
-      int pageCountLog2) {
+  RunWriter(PacedAppender appender, long firstBlock, long endBlock, int pageCountLog2) {
     this.appender = appender;
     run = new IndexRun(firstBlock, endBlock, new int[(1 << pageCountLog2) + 1]);
     run.pageOffsets()[0] = Math.toIntExact(appender.getLength());
