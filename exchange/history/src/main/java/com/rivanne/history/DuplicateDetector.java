@@ -90,7 +90,7 @@ final class DuplicateDetector {
     unusedIds.setTime(timeUs);
   }
 
-  void disableLeaderCaches() {
+  void disableCaches() {
     endedIds.disable();
     unusedIds.disable();
   }
@@ -115,7 +115,7 @@ final class DuplicateDetector {
     dayEnds = value;
     searches.setDayEnds(value);
     recentResults.clear();
-    disableLeaderCaches();
+    disableCaches();
   }
 
   /** Starts to compare the send days of a cancel or replace and its original. Cluster version 4. */
@@ -123,11 +123,17 @@ final class DuplicateDetector {
     sendDayCheckEnabled = true;
   }
 
-  /** See {@link HistoryKeys#onBlockStart}. */
-  void onBlockStart(boolean startsDay) {
+  /**
+   * See {@link HistoryKeys#onBlockStart}. While firms cancel refused orders, followers keep the
+   * leader's caches too. A new leader would otherwise search for most cancels of the backlog.
+   */
+  void onBlockStart(boolean startsDay, long timeUs) {
     keys.onBlockStart(startsDay);
-    if (endedIds.isEnabled() && ++followedBlockCount > MAX_FOLLOWED_BLOCK_COUNT) {
-      disableLeaderCaches();
+    setTime(timeUs);
+    if (unusedIds.isEnabled()) {
+      endedIds.enable(getHasher());
+    } else if (endedIds.isEnabled() && ++followedBlockCount > MAX_FOLLOWED_BLOCK_COUNT) {
+      endedIds.disable();
     }
   }
 
@@ -157,6 +163,7 @@ final class DuplicateDetector {
     instrumentIdBounds.addId(request, id);
     keys.addUsedUpId(request.getFirm(), request.getInstrumentId(), id);
     unusedIds.addId(request, id);
+    unusedIds.recordMiss();
     releaseSearches(request, id);
     addEndedId(request.getFirm(), request.getInstrumentId(), id);
   }

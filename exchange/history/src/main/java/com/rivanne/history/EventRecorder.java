@@ -180,7 +180,7 @@ public final class EventRecorder {
     checkOrderInProgress(false);
     padOpenBlock();
     log.startNextBlock(lastSequence + 1, event.fillCount, event.timeUs);
-    duplicates.onBlockStart(/* startsDay= */ true);
+    duplicates.onBlockStart(/* startsDay= */ true, event.timeUs);
   }
 
   void setLiveReports(@Nullable ReportGenerator generator) {
@@ -440,7 +440,7 @@ public final class EventRecorder {
 
   private void startNextBlock() {
     log.startNextBlock(event.sequence, event.fillCount, event.timeUs);
-    duplicates.onBlockStart(/* startsDay= */ false);
+    duplicates.onBlockStart(/* startsDay= */ false, event.timeUs);
     if (orderInProgress) {
       event.setType(EventType.CONTINUATION);
       log.getEncoder().writeEvent(event);

@@ -103,7 +103,7 @@ public final class ShardHistory {
 
   public void stop() {
     workers.stop();
-    duplicates.disableLeaderCaches();
+    duplicates.disableCaches();
   }
 
   /** Call on a worker after {@link #stop}, once the replica's workers are idle. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A generation holds each counter's highest ID at its start, and a Bloom filter of the IDs that
  * its requests use. An ID above the former, and in no filter from there on, is unused. The filter
- * is enabled only while it saves searches.
+ * is enabled only while requests name gaps.
  */
 final class UnusedIdFilter {
   // With the default size, they reach back 3.5 million requests. A cancel is that late only if its
@@ -108,21 +108,27 @@ final class UnusedIdFilter {
     }
   }
 
+  boolean isEnabled() {
+    return current != null;
+  }
+
   void disable() {
     current = null;
     generations.clear();
     bufferedCount = 0;
   }
 
-  /** Notes that a search has not found an ID within its counter's unindexed range. */
+  /** Notes that a request has named a gap, for which a leader needs a search without this filter. */
   void recordMiss() {
     if (timeUs - missWindowStartUs > MISS_WINDOW_US) {
       missWindowStartUs = timeUs;
       missCount = 0;
     }
-    if (++missCount > generationKeyCount / KEYS_PER_ENABLING_MISS && current == null) {
+    if (++missCount > generationKeyCount / KEYS_PER_ENABLING_MISS) {
       lastUseTimeUs = timeUs;
-      startGeneration();
+      if (current == null) {
+        startGeneration();
+      }
     }
   }
 
