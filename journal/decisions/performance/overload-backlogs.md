@@ -52,7 +52,8 @@ Refusing the cancel of an order that the gateway has refused was not built: the 
 ## The limit rose to 200 ms without starvation
 
 With `hot-overload.toml` at 4M/s and 55 s of steal, the hot instrument served 1.05M/s, and its neighbours had a p99 of 477 ms. Requests waited at the leader, so it was not starved. The likely cause is that each gateway
-loop compared its answers with its own best second, although the loops' shares shift. The limit now follows the loop's current rate and the unloaded round trip, and doubles only below half of the capacity.
+loop compared its answers with its own best second, although the loops' shares shift. The limit now follows the loop's current rate and the unloaded round trip, and doubles only after two ticks below 75% of the capacity.
+A threshold of 50% served 62% of the capacity in `OverloadTest`, once the round trip had grown from 10 to 80 ms.
 
 ## A backlog now drains at the full rate
 

@@ -193,6 +193,19 @@ class OverloadTest {
         .isGreaterThan(2L * STEPS_PER_SECOND * capacity * 95 / 100);
   }
 
+  @Test
+  void shouldKeepServingWhenTheRoundTripGrowsBeyondTheLimit() {
+    runSteps(3 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+    roundTripSteps = 8;
+    runSteps(STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+    long earlyCount = countResults(Reason.NONE);
+
+    runSteps(10 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+
+    assertThat(countResults(Reason.NONE) - earlyCount)
+        .isGreaterThan(10L * STEPS_PER_SECOND * CAPACITY * 80 / 100);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {30, 60, 90, 150})
   void shouldRefuseNothingAfterStallWithinCapacity(int stallSteps) {

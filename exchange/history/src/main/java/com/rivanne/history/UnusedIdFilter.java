@@ -118,7 +118,9 @@ final class UnusedIdFilter {
     bufferedCount = 0;
   }
 
-  /** Notes that a request has named a gap, for which a leader needs a search without this filter. */
+  /**
+   * Notes that a request has named a gap, for which a leader needs a search without this filter.
+   */
   void recordMiss() {
     if (timeUs - missWindowStartUs > MISS_WINDOW_US) {
       missWindowStartUs = timeUs;

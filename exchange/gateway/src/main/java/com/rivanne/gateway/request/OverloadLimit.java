@@ -19,7 +19,7 @@ import com.rivanne.gateway.context.LoopContext;
  * </ul>
  *
  * <p>The queue is then limited to what the shard currently answers in its unloaded round trip and
- * 20 ms, or up to 200 ms if it otherwise serves under half of its capacity. All loops thus aim at
+ * 20 ms, or up to 200 ms if it otherwise serves under 75% of its capacity. All loops thus aim at
  * the same delay, whatever their shares of the shard. Beyond that, new orders and replaces are
  * refused or held (see {@link RequestQueue}), but only for instruments that are offered more than
  * their max-min fair share of that capacity. Cancels pass, and so does a credential that holds less
@@ -43,10 +43,10 @@ final class OverloadLimit {
   private static final double MAX_LIMITED_QUEUE_TICKS = 2;
 
   // A limit below the round trip starves the shard, and a round trip can grow. So the limit doubles
-  // after a tick in which the shard answered less than this share of its capacity despite an
+  // after two ticks in which the shard answered less than this share of its capacity despite an
   // excess,
   // and otherwise decays. If the highest limit does not help, the capacity has fallen.
-  private static final double MIN_ANSWERED_SHARE = 0.5;
+  private static final double MIN_ANSWERED_SHARE = 0.75;
   private static final double CAPACITY_DECAY_FACTOR = 0.9;
   private static final double LIMIT_DECAY_FACTOR = 0.8;
 
@@ -150,7 +150,9 @@ final class OverloadLimit {
   }
 
   private void updateLimit(int queueLength, boolean mayStartLimit) {
-    boolean starved = ticksSinceExcess == 0 && answerCount < MIN_ANSWERED_SHARE * capacity;
+    // One such tick is usually a stall, which a longer queue would not shorten.
+    int recentCount = Math.max(answerCount, answerCounts[WINDOW_TICKS - 2]);
+    boolean starved = ticksSinceExcess == 0 && recentCount < MIN_ANSWERED_SHARE * capacity;
     ticksSinceExcess = Math.min(ticksSinceExcess + 1, WINDOW_TICKS + 1);
     if (limit == NO_LIMIT && mayStartLimit && isOverloaded(queueLength)) {
       ticksSinceExcess = 1;
