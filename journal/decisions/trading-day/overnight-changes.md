@@ -34,3 +34,8 @@ The venue account is an ordinary firm. A reserved number such as 0 would have ne
 
 A gateway treated any other tick size as a corrected listing, and closed all sessions. A change of all ticks would have done that once for each shard. A later `LogonAccepted` now lists
 the changed instruments. A notice from a deposed leader could also have restored an old tick size, so a gateway ignores earlier tenures.
+
+## Cost
+
+Orders pay nothing: the phase is read only for a restricted book. After 20M requests of `open` with 40,000 firms, a split of the busiest instrument took 3.3 s, of which
+the command's start and reads are 1.0 s. That was one run on 16 busy vCPUs. Each scan reads every firm's balances, so it serves up to 16 splits of a shard.
