@@ -40,13 +40,17 @@ Times are from `ShardBenchmark` and its profiles, on a busy Xeon where `OPEN` ta
 
 - **Index tables wait for the writer.** With a slow disk, probing them took 10% of the hottest loop. A lookup worker now adds a waiting table to its segment's filter. The gain was not measured.
 - **A [draft](../performance/entry-drafts.md) can refer to a retry,** which had no cached result. Every replica then searched for the ID itself. The warm-up never takes that path, so
-  within 2 s of the burst all three nodes discarded the compiled code of applying. A retry now leaves its result too.
+  within 2 s of the burst all three nodes discarded the compiled code of applying. A retry now leaves its result too, and those deoptimizations ended.
+  In one run each of 900,000 requests/s on 16 CPUs, the p99 rose to 8 s before that change. After it, the p99 rose to 4.7 s, and fell to 0.75 s in 12 s.
 
 ## Open
 
 `resends` and `text-ids` do not hold 3M/s. Both write about 240 B for a request, which is over 700 MB/s. At `6a305bae`, on a host with 230 to 310 s of steal,
 they served 1.85M and 2.25M/s with a mean log sync of 8 and 13 ms. `replace-chains` served 2.93M/s there with nothing refused, and a p99 of 1.5 s.
-No run reached a steady state in which a storm could be timed. A text ID is written whole to the log, to its block, and again whenever a later block names its order.
+A text ID is written whole to the log, to its block, and again whenever a later block names its order.
+
+Storms still delay other requests. On 16 CPUs, `open` at 500,000/s with 0.5% retries of any age had a p99 of 8 to 50 ms between two storms of a million retries.
+Those raised it to 1.6 and 1.0 s, for three and two seconds. Nothing was refused.
 
 ## Wrong guesses
 
