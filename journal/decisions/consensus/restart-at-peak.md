@@ -43,7 +43,7 @@ On a host with 455 s of steal, where the two survivors had just kept up with a p
 | **The source limits its uploads while its own logs grow fast** (`UploadPacer`) | Chosen. It needs no message, and ends by itself if the group cannot commit without the returning node. |
 
 At 900,000/s on 16 vCPUs, with both changes, a node that had been down for 17 s caught up 15 s after its start. No second of that had a p99 over 49 ms, against 12 to 60 before its start.
-**The limit was not measured at 3M/s, or by itself.**
+The limit was not measured by itself.
 
 The returned node is marked slow while it catches up, and once more when it takes its first leaders with cold code. That delays the return of its leaders by 10 s or more, and costs nothing else.
 
@@ -65,3 +65,17 @@ At 600,000/s on 16 vCPUs, one run:
 |---|---|
 | 50 ms more for each sync of one matching node | Its leaders moved after 0.8 s. The p99 stayed at 25 to 36 ms, because two followers commit without the leader's sync. |
 | The same, with another node dead | The rate held, with a p50 of 135 ms and a p99 of 210. Settlement lagged by 2 to 5 epochs. One second after the repair the p99 was 27 ms. |
+
+At 3M/s the second case failed: the slow node gave away its leaders, the last healthy one could not lead all 64 shards, and the cluster fell 10 s behind and refused 682,751 requests. That
+transfer gains nothing, because each commit needs both logs. Syncs therefore no longer count while a node has one peer. **That was not measured at 3M/s.**
+
+## Result
+
+`open` at 3M/s on 32 vCPUs of an EPYC at `7f23dd3e`, one run each, with at most 7 s of steal. Both were verified, and nothing was refused. The commit has other changes to the order path too.
+
+| Fault | p99 of its first two seconds | Afterwards | p99 of the burst |
+|---|---|---|---|
+| A zone for 20 s | 634, 688 ms | 11 to 40 ms from 1.8 s after the kill. At the return 142, 296 and 240 ms, and otherwise at most 98. | 225 ms over 66 s |
+| A tenth of a node's CPU time for 10 s | 509, 569 ms | 11 to 54 ms from 1.7 s after its start, against 16 to 30 before | 177 ms over 22 s |
+
+The three slow seconds of the return come before any download. The cold gateway then gets its first sessions, and two cold ledger nodes compile on the shared CPUs. The matching node took 40 s to be up, against 25 s before these changes.

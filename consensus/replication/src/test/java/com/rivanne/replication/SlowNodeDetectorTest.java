@@ -33,6 +33,15 @@ class SlowNodeDetectorTest {
     assertThat(slowTimeMs).isEqualTo(expectedMs);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 3", "2, 53"})
+  void shouldCountSyncsOnlyIfThePeersCouldCommitWithoutThem(int peerCount, long expectedMs) {
+    var detector = new SlowNodeDetector(1);
+
+    assertThat(detector.recordLoopDelays(0, toNanos(3), toNanos(50), peerCount))
+        .isEqualTo(toNanos(expectedMs));
+  }
+
   private static long toNanos(long durationMs) {
     return TimeUnit.MILLISECONDS.toNanos(durationMs);
   }

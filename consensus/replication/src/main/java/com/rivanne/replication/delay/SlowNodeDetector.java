@@ -52,11 +52,13 @@ public final class SlowNodeDetector {
 
   /**
    * Returns the node's delay: the median of its loops' own delays, plus the longest of their syncs,
-   * because they share one log and some may not write.
+   * because they share one log and some may not write. With a {@code peerCount} of 1, syncs do not
+   * count: every commit then waits for both logs, and a transfer would only overload that peer.
    */
-  public synchronized long recordLoopDelays(int loopIndex, long loopDelayNs, long syncDelayNs) {
+  public synchronized long recordLoopDelays(
+      int loopIndex, long loopDelayNs, long syncDelayNs, int peerCount) {
     loopDelaysNs[loopIndex] = loopDelayNs;
-    syncDelaysNs[loopIndex] = syncDelayNs;
+    syncDelaysNs[loopIndex] = peerCount == 1 ? 0 : syncDelayNs;
     return sortCopy(loopDelaysNs)[(loopDelaysNs.length - 1) / 2]
         + Arrays.stream(syncDelaysNs).max().orElseThrow();
   }

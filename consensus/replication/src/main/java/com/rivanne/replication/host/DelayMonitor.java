@@ -49,12 +49,16 @@ final class DelayMonitor {
     if (detector.isSevereLateness(repeatedLatenessNs)) {
       loopDelayNs = Math.max(loopDelayNs, repeatedLatenessNs);
     }
+    long[] peerDelaysNs = context.network().listPeerDelaysNs();
     long nodeDelayNs =
         detector.recordLoopDelays(
-            context.loopIndex(), loopDelayNs, context.disk().computeSyncDelayNs());
+            context.loopIndex(),
+            loopDelayNs,
+            context.disk().computeSyncDelayNs(),
+            peerDelaysNs.length);
     context.network().sendProbes(nodeDelayNs);
     if (context.loopIndex() == 0) {
-      detector.compareDelays(nowNs, nodeDelayNs, context.network().listPeerDelaysNs());
+      detector.compareDelays(nowNs, nodeDelayNs, peerDelaysNs);
     }
   }
 }
