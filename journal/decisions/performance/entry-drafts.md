@@ -48,6 +48,8 @@ It is the order path's only lock: a lookup or a snapshot waits for a flush that 
 - **That a rate identifies a hot shard.** One with wide books or text IDs fills its loop at 400,000/s, and never reaches the rate that would help it. The share of time that it spends applying now counts too.
 - **That the warm-up's hot instrument compiles the drafts.** On 16 CPUs, none of three nodes had the screener's optimized code after it. A draft now needs 300 requests instead of a whole entry, and 15 in the
   warm-up. On those CPUs, whose compiler thresholds are 20 times higher, that still compiled only one of its methods on one node.
+- **That a backlog of 16 entries is a reason to draft.** After the uncross of `opening-auction` every large shard has one, and no loop has time to spare. Iterations with drafts took 26 to 114 ms,
+  and the burst fell behind, in a build with other changes too. The rule is removed.
 - **That a full machine makes every stage 1.4 times slower,** which compared two flows. With one flow, a follower took 600 ns on an otherwise idle machine and 830 on a full one, with a deeper book.
 
 ## Whole clusters

@@ -18,13 +18,11 @@ import java.util.function.Consumer;
  * shard's event loop. See journal/decisions/performance/entry-drafts.md.
  *
  * <p>A leader drafts for 300 ms after a sample of 30 ms in which it was {@linkplain LeaderLoad
- * hot}, or large and 16 entries behind. It does so whenever 300 requests are queued, unless the
- * storage is short of space.
+ * hot}. It does so whenever 300 requests are queued, unless the storage is short of space.
  */
 final class DraftOffloader {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long HOT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
-  private static final int MIN_BACKLOG_ENTRY_COUNT = 16;
   // At the offloading rate. Fewer requests are not worth two hand-overs.
   private static final int MAX_DRAFTS_PER_SECOND = 2000;
   // Bounds the time for which a draft keeps another loop from its shards: about 3 ms.
@@ -129,11 +127,7 @@ final class DraftOffloader {
     }
     var total = new LeaderLoad(requestCount, applyNs);
     LeaderLoad sample = total.subtractLoad(sampledLoad);
-    int hotRate = config.minOffloadedRequestsPerSecond();
-    boolean backlogged =
-        admission.getQueuedByteCount() >= MIN_BACKLOG_ENTRY_COUNT * config.targetEntryBytes();
-    if (sample.isHot(elapsedNs, hotRate, nowNs - hotEndNs < 0)
-        || (backlogged && sample.isLarge(elapsedNs, hotRate))) {
+    if (sample.isHot(elapsedNs, config.minOffloadedRequestsPerSecond(), nowNs - hotEndNs < 0)) {
       hotEndNs = nowNs + HOT_DURATION_NS;
     }
     sampleStartNs = nowNs;

@@ -31,7 +31,7 @@ record LeaderLoad(long requestCount, long applyNs) {
   }
 
   /** Returns false for a shard so small that only a stall could make it look hot. */
-  boolean isLarge(long elapsedNs, int hotRequestsPerSecond) {
+  private boolean isLarge(long elapsedNs, int hotRequestsPerSecond) {
     return getRateShare(elapsedNs, hotRequestsPerSecond) >= MIN_RATE_SHARE;
   }
 
