@@ -173,11 +173,16 @@ public record Machine(int coreCount, long memoryBytes) {
   private static List<String> getCollectorOptions(NodeConfig node) {
     // A pause frees only the CPUs of the node's own event loops.
     String threadsOption = "-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1);
-    // A gateway keeps almost nothing, but G1 would leave it a small young generation after the
-    // warm-up; see journal/decisions/gateway/gateway-forwarding.md.
-    return node.role() == Role.GATEWAY
-        ? List.of(threadsOption, "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=30")
-        : List.of(threadsOption);
+    return switch (node.role()) {
+      case MATCHING -> List.of(threadsOption);
+      // A pause copies all rows since the last one, and delays the epoch in progress; see
+      // journal/decisions/settlement/cost-of-a-fill.md.
+      case LEDGER -> List.of(threadsOption, "-XX:MaxGCPauseMillis=5");
+      // A gateway keeps almost nothing, but G1 would leave it a small young generation after the
+      // warm-up; see journal/decisions/gateway/gateway-forwarding.md.
+      case GATEWAY ->
+          List.of(threadsOption, "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=30");
+    };
   }
 
   private static int scaleToShardCount(int fullHeapMib, int shardCount) {
