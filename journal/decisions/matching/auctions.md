@@ -60,6 +60,26 @@ two loops for each matching node, and a following burst of only 300,000/s. The s
 That is about 0.7 µs for a fill on one replica, or 0.7 s for each loop; the rest of the wait was not attributed. 18% of the samples were in code that C2 had not
 compiled. The first read of an order record took 14%. Preloading only moved those misses, so the share of the book did not fall.
 
+### On 32 cores
+
+A step had 1,024 fills, and each of a loop's 13 replicas took one in the same iteration. Steps now have 256 fills. On 16 CPUs of a busy host, with 21 replicas for a loop, the
+longest iterations were about 60 and 100 ms in two runs before, and about 43 in one run after. Still shorter steps would prolong the uncross of a hot shard whose neighbors already trade.
+
+These runs had 3M/s after the uncross, on EPYC hosts. Nothing was refused, and all were verified; the two with a fault also passed the audit. Times are in ms.
+
+| Build | Fault | Steal, s | All answered | All settled | Longest iteration of a matching loop | Ack p99 of the next seconds |
+|---|---|---|---|---|---|---|
+| `4c44190f` | None | 10 | 849 | 875 | 48 | 201, 168, 109, 14 |
+| A few commits after `83b9ba00` | None; a thread sampled the stacks of long iterations | 22 | 949 | 1,021 | 50 | 77, 626, 827 |
+| The same | A matching node killed | 16 | 893 | 952 | 90 | 259, 1,003, 1,982, 2,605 |
+| The same | The ledger's leader killed | 6 | 848 | 1,225 | 114 | 884, 1,744, 2,162 |
+
+The longest iterations include the following burst. During the uncross they were 46 and 34 ms in the first two runs, so the goal of 10 ms is missed. Sampled stacks showed no single cause.
+In the first run, the 48 ms coincided with a collection.
+
+The later build fell behind in the burst, and the cause is not established. Its longest iterations were often those of a hot leader's drafts. Both builds also deoptimized
+`BookPreloader` at the burst's start: the warm-up's books were too small to be preloaded, and this flow has no phase at a lower rate. The warm-up now has three times the orders, which was not measured on 32 cores.
+
 ## Checks
 
 `AuctionPriceTest` compares 3,000 random books with a naive rule, and `ShardStatePropertiesTest` compares random phases and ranges with a naive venue across

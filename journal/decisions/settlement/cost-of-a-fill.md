@@ -60,3 +60,35 @@ acknowledgement p99 was 25 to 34 ms, and the last page left at most 158 ms after
 
 **Wrong guess:** that the five replicas, which write an epoch at the same instant, delay the shards' log syncs. In `open`, the mean round trip to a shard was
 6.8 ms just after a cut and 5.8 at its lowest. In `all-firms` it did not depend on the cut.
+
+## The time from a cut to the last page
+
+`open` at 3M/s on an EPYC host, with temporary timestamps on the ledger's leader. Times are milliseconds from the cut, as the median and the 90th percentile.
+The second run has all that `83b9ba00` had, and a goal of 5 ms for the pauses of ledger nodes.
+
+| | `4c44190f`, 14 s, 64 s of steal | Later, 26 s, 38 s of steal |
+|---|---|---|
+| Every shard has reported | 8/23 | 4/7 |
+| All deltas have arrived | 22/43 | 12/19 |
+| The chunks are packed | 37/64 | 21/31 |
+| The epoch has settled | 45/78 | 26/37 |
+| The last page is sent | 51/93 | 32/43 |
+| The leader's pauses | 9 to 23, every 3 s | 2 to 8, twice a second |
+| Settlement p99 | 209 | 154 |
+
+The pauses' lengths are the goal's gain; their sum rose from 2 to 6 ms in each second. The rest is not attributed, since the hosts and the order path differ too.
+
+In the second run, four variants alternated every 1.5 s, for 52 epochs each. Its p99 is therefore that of their mixture. None was kept: their medians are within the noise,
+five epochs decide each 90th percentile, and the last two take time from threads for which orders wait.
+
+| Variant | Last page |
+|---|---|
+| The product | 32/47 |
+| Scheduler slices of 0.3 ms for the netters and the ledger's loops and workers | 33/40 |
+| The same, and nice 10 for background workers | 30/36 |
+| Deltas of up to 9,000 fills are netted on the shard's loop | 31/36 |
+
+## Open
+
+- The target of 150 ms is missed by a little. The first four seconds of a burst still have the slowest epochs, of 56 to 96 ms. The variants above deserve longer runs.
+- The rows are still written twice: 9 B a request in the log, and 10 in the store.
