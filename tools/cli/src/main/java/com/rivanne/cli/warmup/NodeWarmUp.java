@@ -1,5 +1,6 @@
 package com.rivanne.cli.warmup;
 
+import com.rivanne.operator.OperatorSession;
 import com.rivanne.cli.common.AuctionOperator;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.cluster.Role;
@@ -21,7 +22,7 @@ import org.apache.commons.io.IOUtils;
 
 /**
  * Sends every kind of traffic through a {@link PrivateCluster}, while shards move, sessions
- * reconnect and event loops stall. A ledger node runs {@link LedgerWarmUp} instead. See
+ * reconnect, credit limits change and event loops stall. A ledger node runs {@link LedgerWarmUp} instead. See
  * journal/decisions/performance/deoptimization.md.
  */
 public final class NodeWarmUp implements WarmUp {
@@ -60,9 +61,12 @@ public final class NodeWarmUp implements WarmUp {
     try (var cluster =
         new PrivateCluster(directory, role, sharedLinks, failure::completeExceptionally)) {
       ClientCredential credential = cluster.startNodes();
-      var auctions = new AuctionOperator(cluster.connectOperator(), OPERATOR_TIMEOUT, _ -> {});
+      OperatorSession operator = cluster.connectOperator();
+      var auctions = new AuctionOperator(operator, OPERATOR_TIMEOUT, _ -> {});
+      var credit = new CreditToggler(operator, OPERATOR_TIMEOUT);
+      Runnable step = () -> { cluster.runStep(); credit.runStep(); };
       return new StallingLoad(
-              credential, cluster.listEventLoops(), cluster::runStep, auctions, failure)
+              credential, cluster.listEventLoops(), step, auctions, failure)
           .runWorkload(workload, duration);
     }
   }
