@@ -107,7 +107,9 @@ test("shows the phases and an auction's indicative price", async () => {
 test("lists the firms above 80% of a credit limit", async () => {
   runCommand("firm limit 7-8 --max-gross-exposure 1000");
   for (const terms of ["7 --quantity 850", "8 --quantity 800"]) {
-    runCommand(`order submit --instrument RV0004 --side buy --price 1 --client-order-id c --firm ${terms}`);
+    runCommand(
+      `order submit --instrument RV0004 --side buy --price 1 --client-order-id c --firm ${terms}`,
+    );
   }
   const page = await openPage(signInUrl.href);
   await waitForText(page, "#credit-result h3", "1 firm above 80% of a limit");

@@ -1,5 +1,6 @@
 package com.rivanne.systemtests;
 
+import java.util.stream.IntStream;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.Request;
@@ -23,12 +24,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * Measures the overshoot and the false refusals of gross credit limits beside a load run, with
- * firms that it adds. Run by {@code scripts/measure-features}.
+ * Measures the overshoot and the false refusals of gross credit limits beside a load run, with firms and instruments that it adds. Run by {@code scripts/measure-features}.
  *
  * <p>Each firm has its own session with the default options, and sends buys of log-normal size to
- * instruments that follow Zipf 1.0. A fill does not change the gross exposure of a buy at its
- * limit.
+ * instruments that follow Zipf 1.0.
  */
 final class CreditBenchmark {
   private static final int FIRMS_PER_CASE = 12;
@@ -67,6 +66,8 @@ final class CreditBenchmark {
     commands
         .runInProcess("firm add", formatRange(firstFirm, CAP_DIVISORS.size() * firmsPerCap))
         .assertSuccess();
+    // The load could not verify a fill with one of these firms.
+    commands.runInProcess("instrument add --tick-size 0.01", IntStream.range(0, INSTRUMENT_COUNT).mapToObj(CreditBenchmark::formatSymbol).toArray()).assertSuccess();
     for (int index = 0; index < CAP_DIVISORS.size(); index++) {
       commands
           .runInProcess(
@@ -86,7 +87,11 @@ final class CreditBenchmark {
     }
   }
 
-  private static String formatRange(int firstFirm, int firmCount) {
+  private static String formatSymbol(int index) {
+ return "CR%04d".formatted(index);
+ }
+
+ private static String formatRange(int firstFirm, int firmCount) {
     return firstFirm + "-" + (firstFirm + firmCount - 1);
   }
 
@@ -134,7 +139,7 @@ final class CreditBenchmark {
           Math.min(remaining, 1 + (long) (MEAN_QUANTITY * Math.exp(random.nextGaussian() - 0.5)));
       remaining -= quantity;
       int rank = (int) Math.pow(INSTRUMENT_COUNT + 1, random.nextDouble());
-      String symbol = "RV%04d".formatted(1 + (firstRank + rank) % INSTRUMENT_COUNT);
+      String symbol = formatSymbol((firstRank + rank) % INSTRUMENT_COUNT);
       var order =
           Request.createLimitOrder(
               firm.number(), "c" + outcomes.size(), symbol, Side.BUY, PRICE, quantity);
