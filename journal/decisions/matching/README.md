@@ -5,6 +5,7 @@
 - [Cache misses of the book, wide books, and the cost of a report](book-cache-misses.md)
 - [Wide books, other indexes of orders, and exact preloading](book-index-and-preloading.md)
 - [What is left in the book and the decoder](book-roofline.md)
+- [Credit limits across shards](credit-limits.md)
 - [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
 - [Ended IDs for each shard, and fewer hashes](ended-ids.md)
 - [The cost of late cancels to a hot leader](late-cancels.md)

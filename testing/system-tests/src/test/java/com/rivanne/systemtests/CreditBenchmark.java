@@ -1,6 +1,5 @@
 package com.rivanne.systemtests;
 
-import java.util.stream.IntStream;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.Request;
@@ -22,9 +21,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
- * Measures the overshoot and the false refusals of gross credit limits beside a load run, with firms and instruments that it adds. Run by {@code scripts/measure-features}.
+ * Measures the overshoot and the false refusals of gross credit limits beside a load run, with
+ * firms and instruments that it adds. Run by {@code scripts/measure-features}.
  *
  * <p>Each firm has its own session with the default options, and sends buys of log-normal size to
  * instruments that follow Zipf 1.0.
@@ -67,7 +68,11 @@ final class CreditBenchmark {
         .runInProcess("firm add", formatRange(firstFirm, CAP_DIVISORS.size() * firmsPerCap))
         .assertSuccess();
     // The load could not verify a fill with one of these firms.
-    commands.runInProcess("instrument add --tick-size 0.01", IntStream.range(0, INSTRUMENT_COUNT).mapToObj(CreditBenchmark::formatSymbol).toArray()).assertSuccess();
+    commands
+        .runInProcess(
+            "instrument add --tick-size 0.01",
+            IntStream.range(0, INSTRUMENT_COUNT).mapToObj(CreditBenchmark::formatSymbol).toArray())
+        .assertSuccess();
     for (int index = 0; index < CAP_DIVISORS.size(); index++) {
       commands
           .runInProcess(
@@ -88,10 +93,10 @@ final class CreditBenchmark {
   }
 
   private static String formatSymbol(int index) {
- return "CR%04d".formatted(index);
- }
+    return "CR%04d".formatted(index);
+  }
 
- private static String formatRange(int firstFirm, int firmCount) {
+  private static String formatRange(int firstFirm, int firmCount) {
     return firstFirm + "-" + (firstFirm + firmCount - 1);
   }
 

@@ -1,6 +1,5 @@
 package com.rivanne.cli.warmup;
 
-import com.rivanne.operator.OperatorSession;
 import com.rivanne.cli.common.AuctionOperator;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.cluster.Role;
@@ -8,6 +7,7 @@ import com.rivanne.load.LoadReport;
 import com.rivanne.load.workload.Phase;
 import com.rivanne.load.workload.Workload;
 import com.rivanne.load.workload.WorkloadLoader;
+import com.rivanne.operator.OperatorSession;
 import com.rivanne.server.WarmUp;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,8 +22,8 @@ import org.apache.commons.io.IOUtils;
 
 /**
  * Sends every kind of traffic through a {@link PrivateCluster}, while shards move, sessions
- * reconnect, credit limits change and event loops stall. A ledger node runs {@link LedgerWarmUp} instead. See
- * journal/decisions/performance/deoptimization.md.
+ * reconnect, credit limits change and event loops stall. A ledger node runs {@link LedgerWarmUp}
+ * instead. See journal/decisions/performance/deoptimization.md.
  */
 public final class NodeWarmUp implements WarmUp {
   // Each round has a new cluster. The code that the second compiles has thus seen a start and a
@@ -64,9 +64,12 @@ public final class NodeWarmUp implements WarmUp {
       OperatorSession operator = cluster.connectOperator();
       var auctions = new AuctionOperator(operator, OPERATOR_TIMEOUT, _ -> {});
       var credit = new CreditToggler(operator, OPERATOR_TIMEOUT);
-      Runnable step = () -> { cluster.runStep(); credit.runStep(); };
-      return new StallingLoad(
-              credential, cluster.listEventLoops(), step, auctions, failure)
+      Runnable step =
+          () -> {
+            cluster.runStep();
+            credit.runStep();
+          };
+      return new StallingLoad(credential, cluster.listEventLoops(), step, auctions, failure)
           .runWorkload(workload, duration);
     }
   }

@@ -1,0 +1,84 @@
+# Credit limits across shards
+
+## Problem
+
+A firm that was limited to 10,000 an order bought 2,000,000 in a second. A limit on its exposure spans all shards, must include open
+orders, must have a bound under every fault, and may put nothing central on the order path.
+
+## Decisions
+
+The starting point was post-trade counting with a cap on each shard: the ledger sums the exposures at a settled epoch, cuts name the firms
+over a limit, and a shard rejects any order above the cap. The options below were reasoned, not built, unless they have numbers.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What a count refers to | A settled epoch | A shard keeps changes for up to 100 epochs, the ledger 61 MB of absolute values, and the delay is four epochs |
+| | **Its own log entry, which confirms the last report and produces the next** | Two generations of state, changes instead of absolute values, and a delay of two counts |
+| Stale or lost counts | Rising numbers | A restore can lower the ledger's term, and a recovery can repeat a number with other content |
+| | **The count names the report's digest; any mismatch starts again with full reports** | One rule covers leader changes, day closes, recoveries and restores |
+| What shards learn | Only which firms are over a limit | The order that crosses the limit is accepted, however slowly the firm trades |
+| | **The totals of the firms within one cap of a limit** | Orders two counts apart are decided as by a central counter (`CreditPropertiesTest`) |
+| An order above the cap | Reject it | With a cap of L/16, a firm could send no order above 6% of its limit |
+| | A cap of L | The bound is 65 L, and a burst did reach 19 L |
+| | **`busy`, and the next count reserves it** | The bound stays, and one order can use the whole limit |
+| Who gets a reservation | Every request counts | 64 simultaneous orders of L/10 would all be rejected |
+| | **The ledger grants those that fit** | A grant that is never used holds credit for 2 s |
+| FIX, HTTP and clients that do not retry | Show them `busy` | An ordinary large order would fail |
+| | **The library repeats a shard's latest request** | It delays and reorders nothing else |
+| A limit set during the day | Read the day's fills from the event log | Free without limits, but each command scans the day |
+| | **Always sum each firm's fills, and scan the resting orders** | The cost is below |
+| An auction price above a sell's valuation | Cancel the order at the uncross | A cap would then change auction prices |
+| | **Count the excess at once, outside the bound** | The manual says so. A bust can raise a net exposure in the same way. |
+
+## Cost
+
+`ShardBenchmark` with `open` in `BuildComparison`, on two cores of a shared Xeon. Ratios are against the build before the feature, which took 836 to 922 ns for a request on one
+replica; two copies of one build differed by 0.1%, and repeats of one comparison by 2%. For the limited runs, a temporary patch set the limits and logged a count with each seal.
+
+| Step | No limit | All firms limited |
+|---|---|---|
+| Sums in groups of 64 fills; each fill changes both records; each changed firm is visited by two counts | 1.065 | 1.39 |
+| Groups of 16,384; offsets deferred; one visit; large pages; a limited firm's sums only in its record | 1.079, 1.083, 1.058, 1.077 | 1.25 |
+| **The buffer and the sums are preloaded** | 1.040 | 1.27 |
+| For comparison: no sums at all, and the buffer alone | 0.98, 1.025 | |
+
+The three replicas' state machines are about 28% of a request's CPU time, so this suggests 1% and 7% of the whole, against targets of nothing and 5%. It was not measured on a whole machine.
+
+**Wrong guess: "larger groups remove the cost without limits."** The profile's share fell from 5.2% to 2.4%, but the time did not, because the stores to the larger buffer missed the cache
+and were charged to other code.
+
+With limits, about half of the cost is the count's visit of each firm that has changed. The next step is to report a change only above about L/4096, and exactly only for the firms with a published total or a request.
+
+Three runs on 16 CPUs with all firms limited had a settlement p99 of 33 to 62 s, and a fourth with warm-up code for limits 50 s. A machine of that size does not warm up, 13 CPUs were pinned, and the ledger
+nodes, followers too, got almost no CPU beside the compilers and the profiler. With a warm-up, fewer loops and 300,000 requests/s it was 133 ms. No run without limits was made for comparison.
+The warm-up now sets and lifts limits, since a first limit would otherwise [deoptimize](../performance/deoptimization.md) the order path. Its gain was not measured.
+
+## Overshoot and refusals
+
+`scripts/measure-features overshoot`, with 64 shards on 16 CPUs beside `open` at 300,000 requests/s with all firms limited. Each case has 12 firms, whose orders have a mean of L/200 and go to
+instruments by Zipf 1.0. They do not retry a `busy` answer. A rejection is false if the order fits beside all that its firm got accepted.
+
+In this run the benchmark's client shared busy CPUs, which bunched its orders. The load's verification failed, because the added firms traded with it; they now have their own instruments.
+
+| Cap | Demand | `credit_pending` | False rejections | Accepted, as a share of L |
+|---|---|---|---|---|
+| L | 0.5 L in 10 s | 0.00% | 0.00% | 50.0 to 50.0% |
+| L | 0.9 L in 10 s | 0.00% | 0.00% | 90.0 to 90.0% |
+| L | 1.25 L in 10 s | 0.00% | 0.00% | 100.7 to 103.3% |
+| L | 2 L in 1 s | 0.00% | 0.00% | 105.3 to 200.0% |
+| L | 20 L in 0.1 s | 0.00% | 0.00% | 640.0 to 1908.4% |
+| **L/16** | 0.5 L in 10 s | 0.00% | 0.00% | 50.0 to 50.0% |
+| **L/16** | 0.9 L in 10 s | 0.00% | 0.00% | 90.0 to 90.0% |
+| **L/16** | 1.25 L in 10 s | 0.00% | 0.00% | 100.0 to 103.4% |
+| **L/16** | 2 L in 1 s | 1.73% | 0.00% | 102.0 to 186.3% |
+| **L/16** | 20 L in 0.1 s | 59.48% | 0.00% | 319.3 to 479.5% |
+| L/64 | 0.5 L in 10 s | 0.42% | 0.00% | 46.8 to 50.0% |
+| L/64 | 0.9 L in 10 s | 0.54% | 0.00% | 82.0 to 90.0% |
+| L/64 | 1.25 L in 10 s | 0.83% | 0.00% | 100.0 to 101.8% |
+| L/64 | 2 L in 1 s | 15.56% | 6.23% | 79.7 to 115.4% |
+| L/64 | 20 L in 0.1 s | 67.02% | 7.30% | 99.2 to 147.6% |
+| L/256 | 0.5 L in 10 s | 2.78% | 0.00% | 43.5 to 50.0% |
+| L/256 | 0.9 L in 10 s | 5.71% | 0.00% | 78.6 to 88.5% |
+| L/256 | 1.25 L in 10 s | 7.27% | 1.71% | 96.6 to 100.5% |
+| L/256 | 2 L in 1 s | 28.23% | 8.30% | 69.3 to 97.4% |
+| L/256 | 20 L in 0.1 s | 88.44% | 2.08% | 45.5 to 99.0% |
