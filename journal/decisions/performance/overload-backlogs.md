@@ -75,6 +75,22 @@ All processes changed their setting every 268 ms during `open` at 3M/s, with 25 
 | The default of 100 µs | 5.7 | 9.7, 11.7, 18.0 |
 | That, and clients write 30% less often | 6.3 | 11.3, 14.6, 30.2 |
 
+## The final build misses the targets of latency
+
+One run each at `e056fbf5`, on a host with heavy steal. All were verified. The rows of one instrument are the 6 or 7 s after the onset, with clients that drop refusals.
+
+| Flow | Steal, s | Served | Ack p50, p99 in ms | Remark |
+|---|---|---|---|---|
+| `hot-overload.toml`, 3.5M/s | 298 | 0.73M/s on the instrument | 60, 696 | Only that instrument was refused. Its neighbours' p99 was 774 ms, and the p99 was 15 ms in the second after the end. |
+| The same, with each matching node paused for 0.5 s in turn | 111 | 0.89M/s | 41, 1,949 | |
+| 2M/s on one instrument, 28% of them cancels and replaces | 93 | 0.64M/s | 892, 5,963 | Cancels pass, and took most of the capacity. |
+| `quoting`, 5M/s for 90 s | 164 | 4.91M/s | 60, 12,517 | 564,687 were refused. Matching loops were 88 to 97% busy. |
+
+The instrument's capacity on that host was not measured, so the 90% are not shown.
+
+On 16 CPUs, two runs of an overloaded instrument with the mix of `open` fell to under a fifth of its rate, with 60% of the leader's time in searches. A third stayed stable, and its hot leader did not change. The likely cause
+is a new leader without the caches of IDs, so followers now keep them while firms cancel refused orders. The run with pauses above did not fall so far, but has no counterpart without that change.
+
 ## Open
 
 - `quoting` at 5M/s keeps all matching loops 85 to 95% busy, and the gateways' 67%. Release 0.2.0 probably owed its p99 of 10.6 ms to 18 matching loops instead of [15](stalls.md); the two were not compared.
