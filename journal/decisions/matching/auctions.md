@@ -78,7 +78,8 @@ The longest iterations include the following burst. During the uncross they were
 In the first run, the 48 ms coincided with a collection.
 
 The later build fell behind in the burst, and the cause is not established. Its longest iterations were often those of a hot leader's drafts. Both builds also deoptimized
-`BookPreloader` at the burst's start: the warm-up's books were too small to be preloaded, and this flow has no phase at a lower rate. The warm-up now has three times the orders, which was not measured on 32 cores.
+`BookPreloader` at the burst's start: the warm-up's books are probably too small to be preloaded, and this flow has no phase at a lower rate.
+Commit `763810fe` gave the warm-up three times the orders. In one run on 16 saturated CPUs the traps remained, and there was no run on 32 cores, so it was reverted.
 
 ## Checks
 
