@@ -17,9 +17,13 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +47,11 @@ class VerdictEquivalenceTest {
   private boolean drawsExtensions;
   private final List<Long> resultValues = new ArrayList<>(List.of(1L));
   private boolean usesDrafts;
+  private boolean drawsRisingIds;
+  // The indexes in sentRequests of those that a gateway has refused.
+  private final BitSet refusedIndexes = new BitSet();
+  // Null if the test's own thread prepares the drafts and flushes the keys.
+  private @Nullable ExecutorService otherLoops;
   // Those with entries that were not proposed, in log order.
   private final ArrayDeque<Draft> drafts = new ArrayDeque<>();
   private Runnable keyFlush = () -> {};
@@ -64,6 +73,7 @@ class VerdictEquivalenceTest {
     final List<byte[]> batches = new ArrayList<>();
     EntryDraft entries;
     DraftStage stage = DraftStage.RELEASED;
+    @Nullable CompletableFuture<Void> preparation;
     int proposedBatchCount;
   }
 
@@ -94,6 +104,28 @@ class VerdictEquivalenceTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void shouldGiveTheSameResultsToDraftedRequests(int seed) {
+    runStepsWithDrafts(seed);
+  }
+
+  /** Long streaks leave the IDs unindexed, and refused requests leave unused IDs among them. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldGiveTheSameResultsToRisingIdsWithGaps(int seed) {
+    drawsRisingIds = true;
+    runStepsWithDrafts(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldGiveTheSameResultsWhileOtherThreadsPrepareAndFlush(int seed) {
+    drawsRisingIds = seed % 4 < 2;
+    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+      otherLoops = executor;
+      runStepsWithDrafts(seed);
+    }
+  }
+
+  private void runStepsWithDrafts(int seed) {
     usesDrafts = true;
     drawsExtensions = seed % 2 == 0;
     proposeEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
@@ -106,7 +138,7 @@ class VerdictEquivalenceTest {
   private void runSteps(int seed) {
     random = new SplittableRandom(seed);
     for (int step = 0; step < STEP_COUNT; step++) {
-      Channel channel = channels.get(random.nextInt(channels.size()));
+      Channel channel = channels.get(drawsRisingIds ? 0 : random.nextInt(channels.size()));
       int action = random.nextInt(16);
       boolean needsBuilder = (action >= 6 && action <= 10) || action == 13;
       if (usesDrafts && needsBuilder && (tryStartDraft(channel) || !drafts.isEmpty())) {
@@ -134,8 +166,11 @@ class VerdictEquivalenceTest {
 
   private void sendRequest(Channel channel) {
     boolean isRetry = !sentRequests.isEmpty() && random.nextInt(3) == 0;
+    int retriedIndex = isRetry ? drawSentIndex() : 0;
+    // The resend of a refused request ends a streak, so it is rare.
+    isRetry = isRetry && (!refusedIndexes.get(retriedIndex) || random.nextInt(20) == 0);
     OrderRequest request =
-        isRetry ? new OrderRequest().copyFrom(sentRequests.get(drawSentIndex())) : drawRequest();
+        isRetry ? new OrderRequest().copyFrom(sentRequests.get(retriedIndex)) : drawRequest();
     if (!isRetry || random.nextInt(5) == 0) {
       int day = Math.max(0, closedDay + (random.nextInt(3) == 0 ? random.nextInt(-1, 3) : 1));
       request.setTradingDay(day, DaySource.fromCode(random.nextInt(3)));
@@ -143,8 +178,12 @@ class VerdictEquivalenceTest {
     if (drawsExtensions && random.nextInt(4) < (isRetry ? 1 : 3)) {
       drawExtension(request);
     }
+    if (drawsRisingIds && !isRetry && random.nextInt(5) == 0) {
+      refusedIndexes.set(sentRequests.size());
+    } else {
+      channel.records.add(leader.encodeRecords(List.of(request)).toByteArray());
+    }
     sentRequests.add(request);
-    channel.records.add(leader.encodeRecords(List.of(request)).toByteArray());
   }
 
   private void drawExtension(OrderRequest request) {
@@ -160,8 +199,9 @@ class VerdictEquivalenceTest {
   }
 
   private OrderRequest drawRequest() {
-    String id = formatId(random.nextInt(5) == 0 ? drawSentIndex() : sentRequests.size());
-    String originalId = formatId(drawSentIndex() + random.nextInt(4));
+    boolean reusesId = !drawsRisingIds && random.nextInt(5) == 0;
+    String id = formatId(reusesId ? drawSentIndex() : sentRequests.size());
+    String originalId = formatId(drawSentIndex() + (drawsRisingIds ? 0 : random.nextInt(4)));
     long quantity = random.nextInt(1, 4);
     long price = random.nextInt(99, 102);
     return switch (random.nextInt(20)) {
@@ -230,6 +270,9 @@ class VerdictEquivalenceTest {
       records.clear();
     }
     builder.releaseDraft(draft.entries);
+    if (otherLoops != null) {
+      draft.preparation = CompletableFuture.runAsync(draft.entries::prepareEntries, otherLoops);
+    }
     drafts.add(draft);
     return true;
   }
@@ -238,7 +281,11 @@ class VerdictEquivalenceTest {
     Draft draft = random.nextInt(3) == 0 ? drafts.getLast() : drafts.getFirst();
     switch (draft.stage) {
       case RELEASED -> {
-        draft.entries.prepareEntries();
+        if (draft.preparation == null) {
+          draft.entries.prepareEntries();
+        } else {
+          draft.preparation.join();
+        }
         draft.stage = DraftStage.PREPARED;
       }
       case PREPARED -> {
@@ -262,6 +309,9 @@ class VerdictEquivalenceTest {
       drafts.removeFirst();
       if (random.nextInt(4) > 0) {
         keyFlush = leader.getBuilder().lendKeyFlush();
+        if (otherLoops != null) {
+          otherLoops.execute(keyFlush);
+        }
       }
     }
   }
