@@ -165,6 +165,33 @@ class EntryBuilderTest {
   }
 
   @Test
+  void shouldNotResolveADraftedRetryBehindAnEntryWithOutdatedVerdicts() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V3);
+    shard.submitRequest(createBuy("1", 1, 100).setTradingDay(1));
+    shard.applyEntry(ShardEntries.encodeSealEpoch(1, 0, new DaySchedule(1, 1, 0)));
+    EntryBuilder builder = shard.getBuilder();
+    assertThat(builder.enableDrafts()).isTrue();
+    OrderRequest reuse = createBuy("1", 2, 100).setTradingDay(2, DaySource.SESSION);
+    byte[] outdatedRepeat = shard.buildEntry(reuse);
+    EntryDraft draft = builder.createDraft();
+    draft.clear(Integer.MAX_VALUE);
+    draft.addBatch(0, encodeBatch(List.of(reuse)), 1);
+    builder.releaseDraft(draft);
+
+    shard.applyEntry(ShardEntries.encodeSealEpoch(1, 1, new DaySchedule(1, 1, 1)));
+    draft.prepareEntries();
+    builder.acquireDraft();
+    while (builder.openDraftEntry(draft) == EntryBuilder.NO_DRAFT_ENTRY) {
+      shard.awaitWorkers();
+    }
+    byte[] retry = builder.takeEntry(0, false, 0).toByteArray();
+    List<Result> results = shard.applyOwnEntries(List.of(outdatedRepeat, retry));
+
+    assertThat(results.getFirst().reason()).isEqualTo(Reason.NONE);
+    assertThat(results.getLast()).isEqualTo(results.getFirst());
+  }
+
+  @Test
   void shouldNotWaitForOriginalsThatAreFarBackInFlight() {
     List<byte[]> entries = new ArrayList<>();
     // Their fills push the first order's block out of memory.
