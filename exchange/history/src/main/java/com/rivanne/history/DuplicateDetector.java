@@ -59,7 +59,7 @@ final class DuplicateDetector {
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
     this.unusedIds =
         new UnusedIdFilter(
-            this::getHasher, keys::captureHighestIds, 8 * config.getCachedSequenceCount());
+            this::getHasher, keys::captureHighestIds, searches.getCache().getUnusedIdBudget(), 8 * config.getCachedSequenceCount());
     this.endedIds =
         new EndedIdCache(
             getHasher(),
@@ -76,6 +76,7 @@ final class DuplicateDetector {
   void setRetryCache(RetryCache cache) {
     searches.setCache(cache);
     endedIds.setBudget(cache.getEndedIdBudget());
+    unusedIds.setBudget(cache.getUnusedIdBudget());
   }
 
   /** Notes that this replica admits requests, and so needs the IDs of the orders that end. */

@@ -263,6 +263,11 @@ final class FirmIdTable {
     }
   }
 
+  long estimateHeapBytes() {
+    return ((long) rows[NUMBER].length + rows[TEXT].length) * Long.BYTES
+        + pool.estimateHeapBytes(0);
+  }
+
   /** Copies the table, and returns its encoder for any thread. */
   Consumer<ByteWriter> captureState() {
     Supplier<FirmIdTable> copy = captureCopy();

@@ -38,11 +38,13 @@ public final class RetryCache {
   // has grown by more blocks. Other retries would not repay the decoding of a whole block.
   private static final int MAX_BLOCKS_BETWEEN_MISSES = 1;
   private static final long ENDED_ID_BYTES_PER_CACHED_REQUEST = 24;
+  private static final int UNUSED_ID_HEAP_DIVISOR = 16;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
   private static final AtomicLong LAST_OWNER_ID = new AtomicLong();
 
   private final int generationCapacity;
   private final MemoryBudget endedIdBudget;
+  private final MemoryBudget unusedIdBudget;
   private final ByteReader reader = new ByteReader();
   private Generation young = new Generation();
   private Generation old = new Generation();
@@ -51,8 +53,18 @@ public final class RetryCache {
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  /** Creates a cache for about {@code capacity} requests; 0 disables it. */
+  /** Creates a cache for an event loop without a heap limit. */
   public RetryCache(int capacity) {
+    this(capacity, Long.MAX_VALUE);
+  }
+
+  /**
+   * Creates a cache for about {@code capacity} requests; 0 disables it.
+   *
+   * @param loopHeapBytes the node's maximum heap, divided by the number of its event loops
+   */
+  public RetryCache(int capacity, long loopHeapBytes) {
+    unusedIdBudget = new MemoryBudget(loopHeapBytes / UNUSED_ID_HEAP_DIVISOR);
     generationCapacity = capacity / 2;
     endedIdBudget = new MemoryBudget(capacity * ENDED_ID_BYTES_PER_CACHED_REQUEST);
   }
@@ -68,6 +80,11 @@ public final class RetryCache {
   /** Returns the memory for the {@link EndedIdCache} of each shard that the loop leads. */
   MemoryBudget getEndedIdBudget() {
     return endedIdBudget;
+  }
+
+  /** Returns the memory for the {@link UnusedIdFilter} of each of the loop's shards. */
+  MemoryBudget getUnusedIdBudget() {
+    return unusedIdBudget;
   }
 
   /** Drops the older generation and starts a new one. */

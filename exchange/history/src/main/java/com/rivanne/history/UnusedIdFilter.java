@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A generation holds each counter's highest ID at its start, and a Bloom filter of the IDs that
  * its requests use. An ID above the former, and in no filter from there on, is unused. The filter
- * is enabled only while requests name gaps.
+ * is enabled only while requests name gaps. Any client can cause that on every replica, so no
+ * generation starts while the event loop's filters exceed their budget.
  */
 final class UnusedIdFilter {
   // With the default size, they reach back 3.5 million requests. A cancel is that late only if its
@@ -44,6 +45,10 @@ final class UnusedIdFilter {
       this.hasher = hasher;
       this.earlierIds = earlierIds;
       words = new long[BitUtil.findNextPositivePowerOfTwo(keyCount / KEYS_PER_WORD)];
+    }
+
+    long getByteCount() {
+      return (long) words.length * Long.BYTES + earlierIds.estimateHeapBytes();
     }
 
     void addHashes(long[] hashes, int hashCount) {
@@ -83,6 +88,7 @@ final class UnusedIdFilter {
   private @Nullable Generation current;
   // Of the latest keys, which enter the current generation together so that their misses overlap.
   private final long[] bufferedHashes = new long[BUFFER_SIZE];
+  private MemoryBudget budget;
   private int bufferedCount;
   private int keyCount;
   private int missCount;
@@ -94,10 +100,20 @@ final class UnusedIdFilter {
   UnusedIdFilter(
       Supplier<MemoryKeyHasher> hasher,
       Supplier<Supplier<FirmIdTable>> highestIds,
+      MemoryBudget budget,
       int generationKeyCount) {
     this.hasher = hasher;
+    this.budget = budget;
     this.highestIds = highestIds;
     this.generationKeyCount = generationKeyCount;
+  }
+
+  /** Moves the filter's memory to the budget of another event loop. */
+  void setBudget(MemoryBudget newBudget) {
+    long byteCount = generations.stream().mapToLong(Generation::getByteCount).sum();
+    budget.addUsedBytes(-byteCount);
+    budget = newBudget;
+    budget.addUsedBytes(byteCount);
   }
 
   /** Sets the log's time. */
@@ -114,7 +130,9 @@ final class UnusedIdFilter {
 
   void disable() {
     current = null;
-    generations.clear();
+    while (!generations.isEmpty()) {
+      removeOldestGeneration();
+    }
     bufferedCount = 0;
   }
 
@@ -172,11 +190,21 @@ final class UnusedIdFilter {
 
   private void startGeneration() {
     flushBuffer();
-    if (generations.size() == MAX_GENERATION_COUNT) {
-      generations.removeFirst();
+    while (generations.size() == MAX_GENERATION_COUNT
+        || (budget.isExceeded() && !generations.isEmpty())) {
+      removeOldestGeneration();
+    }
+    if (budget.isExceeded()) {
+      disable();
+      return;
     }
     current = new Generation(hasher.get(), highestIds.get().get(), generationKeyCount);
     generations.add(current);
+    budget.addUsedBytes(current.getByteCount());
     keyCount = 0;
+  }
+
+  private void removeOldestGeneration() {
+    budget.addUsedBytes(-generations.removeFirst().getByteCount());
   }
 }

@@ -15,9 +15,7 @@ class UnusedIdFilterTest {
   private static final int GENERATION_KEY_COUNT = 256;
 
   private final FirmIdTable highestIds = new FirmIdTable();
-  private final UnusedIdFilter filter =
-      new UnusedIdFilter(
-          new KeyHasher(1)::getMemoryHasher, highestIds::captureCopy, GENERATION_KEY_COUNT);
+  private final UnusedIdFilter filter = createFilter(new MemoryBudget(Long.MAX_VALUE));
   private String idPrefix = "";
   private int endIndex;
 
@@ -51,6 +49,38 @@ class UnusedIdFilterTest {
 
     filter.setTime(20_000_000);
     assertThat(countExcludedIds(21, 10)).isZero();
+  }
+
+  @Test
+  void shouldKeepOnlyTheGenerationsThatFitIntoItsBudget() {
+    filter.recordMiss();
+    addIds(4 * GENERATION_KEY_COUNT);
+    filter.setBudget(new MemoryBudget(0));
+    addIds(GENERATION_KEY_COUNT + 10);
+
+    assertThat(countExcludedIds(0, endIndex / 2)).isZero();
+    assertThat(countExcludedIds(1, 5 * GENERATION_KEY_COUNT - 1)).isZero();
+    assertThat(countExcludedIds(endIndex - 19, 10)).isEqualTo(10);
+  }
+
+  @Test
+  void shouldStayDisabledUntilAnotherShardReturnsTheBudget() {
+    var budget = new MemoryBudget(0);
+    UnusedIdFilter otherFilter = createFilter(budget);
+    filter.setBudget(budget);
+    otherFilter.recordMiss();
+
+    filter.recordMiss();
+    assertThat(filter.isEnabled()).isFalse();
+
+    otherFilter.disable();
+    filter.recordMiss();
+    assertThat(filter.isEnabled()).isTrue();
+  }
+
+  private UnusedIdFilter createFilter(MemoryBudget budget) {
+    return new UnusedIdFilter(
+        new KeyHasher(1)::getMemoryHasher, highestIds::captureCopy, budget, GENERATION_KEY_COUNT);
   }
 
   private void addIds(int idCount) {

@@ -53,7 +53,8 @@ public final class MatchingRole implements StateMachineFactory {
     var offloader =
         new SocketOffloader(loop, host.getEventLoops(), config.minOffloadedRequestsPerSecond());
     var shardService = new ShardService(view, new SessionPresence(loop), offloader);
-    var retryCache = new RetryCache(config.history().retryCacheCapacity());
+    long loopHeapBytes = host.getMaxHeapBytes() / host.getEventLoops().size();
+    var retryCache = new RetryCache(config.history().retryCacheCapacity(), loopHeapBytes);
     context =
         new MatchingContext(
             loop,
