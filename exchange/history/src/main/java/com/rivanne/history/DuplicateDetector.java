@@ -59,7 +59,10 @@ final class DuplicateDetector {
     this.recentResults = new RecentResults(config.getCachedSequenceCount());
     this.unusedIds =
         new UnusedIdFilter(
-            this::getHasher, keys::captureHighestIds, searches.getCache().getUnusedIdBudget(), 8 * config.getCachedSequenceCount());
+            this::getHasher,
+            keys::captureHighestIds,
+            searches.getCache().getUnusedIdBudget(),
+            8 * config.getCachedSequenceCount());
     this.endedIds =
         new EndedIdCache(
             getHasher(),

@@ -326,7 +326,8 @@ class VerdictEquivalenceTest {
   }
 
   private void runRareStep() {
-    switch (random.nextInt(40)) {
+    // A change of days empties the filter of unused IDs, which must reach several generations.
+    switch (random.nextInt(drawsRisingIds ? 400 : 40)) {
       case 0 -> {
         closedDay++;
         proposeSchedule();
