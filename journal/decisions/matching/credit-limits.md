@@ -58,27 +58,29 @@ The warm-up now sets and lifts limits, since a first limit would otherwise [deop
 `scripts/measure-features overshoot`, with 64 shards on 16 CPUs beside `open` at 300,000 requests/s with all firms limited. Each case has 12 firms, whose orders have a mean of L/200 and go to
 instruments by Zipf 1.0. They do not retry a `busy` answer. A rejection is false if the order fits beside all that its firm got accepted.
 
-In this run the benchmark's client shared busy CPUs, which bunched its orders. The load's verification failed, because the added firms traded with it; they now have their own instruments.
-
 | Cap | Demand | `credit_pending` | False rejections | Accepted, as a share of L |
 |---|---|---|---|---|
 | L | 0.5 L in 10 s | 0.00% | 0.00% | 50.0 to 50.0% |
 | L | 0.9 L in 10 s | 0.00% | 0.00% | 90.0 to 90.0% |
-| L | 1.25 L in 10 s | 0.00% | 0.00% | 100.7 to 103.3% |
-| L | 2 L in 1 s | 0.00% | 0.00% | 105.3 to 200.0% |
-| L | 20 L in 0.1 s | 0.00% | 0.00% | 640.0 to 1908.4% |
+| L | 1.25 L in 10 s | 0.00% | 0.00% | 100.0 to 103.1% |
+| L | 2 L in 1 s | 0.00% | 0.00% | 119.4 to 140.8% |
+| L | 20 L in 0.1 s | 0.00% | 0.00% | 1857.2 to 1906.6% |
 | **L/16** | 0.5 L in 10 s | 0.00% | 0.00% | 50.0 to 50.0% |
 | **L/16** | 0.9 L in 10 s | 0.00% | 0.00% | 90.0 to 90.0% |
-| **L/16** | 1.25 L in 10 s | 0.00% | 0.00% | 100.0 to 103.4% |
-| **L/16** | 2 L in 1 s | 1.73% | 0.00% | 102.0 to 186.3% |
-| **L/16** | 20 L in 0.1 s | 59.48% | 0.00% | 319.3 to 479.5% |
-| L/64 | 0.5 L in 10 s | 0.42% | 0.00% | 46.8 to 50.0% |
-| L/64 | 0.9 L in 10 s | 0.54% | 0.00% | 82.0 to 90.0% |
-| L/64 | 1.25 L in 10 s | 0.83% | 0.00% | 100.0 to 101.8% |
-| L/64 | 2 L in 1 s | 15.56% | 6.23% | 79.7 to 115.4% |
-| L/64 | 20 L in 0.1 s | 67.02% | 7.30% | 99.2 to 147.6% |
-| L/256 | 0.5 L in 10 s | 2.78% | 0.00% | 43.5 to 50.0% |
-| L/256 | 0.9 L in 10 s | 5.71% | 0.00% | 78.6 to 88.5% |
-| L/256 | 1.25 L in 10 s | 7.27% | 1.71% | 96.6 to 100.5% |
-| L/256 | 2 L in 1 s | 28.23% | 8.30% | 69.3 to 97.4% |
-| L/256 | 20 L in 0.1 s | 88.44% | 2.08% | 45.5 to 99.0% |
+| **L/16** | 1.25 L in 10 s | 0.00% | 0.00% | 100.4 to 104.0% |
+| **L/16** | 2 L in 1 s | 0.15% | 0.00% | 112.5 to 136.5% |
+| **L/16** | 20 L in 0.1 s | 70.92% | 0.00% | 397.9 to 404.6% |
+| L/64 | 0.5 L in 10 s | 0.48% | 0.00% | 46.0 to 50.0% |
+| L/64 | 0.9 L in 10 s | 0.36% | 0.00% | 84.6 to 90.0% |
+| L/64 | 1.25 L in 10 s | 0.37% | 0.51% | 99.8 to 102.3% |
+| L/64 | 2 L in 1 s | 6.03% | 6.28% | 98.6 to 116.4% |
+| L/64 | 20 L in 0.1 s | 85.10% | 2.04% | 98.9 to 109.4% |
+| L/256 | 0.5 L in 10 s | 1.40% | 0.00% | 41.4 to 50.0% |
+| L/256 | 0.9 L in 10 s | 2.61% | 0.00% | 81.6 to 88.2% |
+| L/256 | 1.25 L in 10 s | 3.08% | 2.05% | 98.9 to 100.8% |
+| L/256 | 2 L in 1 s | 25.70% | 7.34% | 83.3 to 96.8% |
+| L/256 | 20 L in 0.1 s | 92.41% | 0.11% | 53.5 to 89.4% |
+
+This is one run, which was verified. The load's acknowledgement p99 was 209 ms and its settlement p99 342 ms, with the benchmark adding 2,400 instruments and sending its bursts meanwhile; the cause was not isolated.
+An earlier run had 19 and 133 ms. Its client shared busy CPUs and bunched its orders, and with L/16 it reached 103%, 186% and 480% of the limit in the last three cases, without false rejections.
+That run's verification failed, because the added firms traded with the load.
