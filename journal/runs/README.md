@@ -3,6 +3,7 @@
 ## Checks and comparisons of releases
 
 - [Attempts to break the rules for boots, formats, files and recovery](break-boots-and-upgrade.md)
+- [Attempts to break drafts, the filter of unused IDs and exchanges of voters](break-drafts-and-id-filters.md)
 - [Attempts to break resumed boots, FIX repeats and cursors](break-resumed-boots-and-repeats.md)
 - [The burst after the first speed work of 0.4.0](burst-of-0.4.0-first-steps.md)
 - [The check of the new rules for repeats, rejections and grace periods](check-of-the-new-order-rules.md)

@@ -93,6 +93,25 @@ A model that wrote none of these changes read the removed and altered lines of t
 | `d3bfce67` | `busy` needs over 44 resends, not 20 | Stricter |
 | `97d95c2a` | A mutant's text | The same bug |
 
+## From `203681f7` to `7f23dd3e`
+
+A model that wrote none of these changes read the removed and altered lines of tests, checkers, models, mutants, guarantees and the load generator.
+No test, mutant or promise was removed, and no existing workload of the load changed.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `SimulationTest` | Adds seeds after the 40th, up to 160, until every rare event has occurred | As strict on promises: the same 40 seeds run, and any further one must pass too. **Looser** on coverage, since an event may be four times as rare. Accepted: every former event is still required, and seven more. |
+| `Simulation.checkCredit` | Recomputes its expectation at each comparison | Justified: a disconnect can still cancel orders. The expectation comes from the reports alone, and must be met exactly. |
+| `OverloadTest` | The limits are parameters, and requests have sequences | As strict. The earlier cases keep their limits and assertions. |
+| The load's postponed orders | A cancel without a target waits while new orders are postponed; it became a passive order | Not easier. The mix stays that of the file, and latency counts from the scheduled time. Overloaded runs are not comparable with earlier ones. |
+| `RequestSample` | Releases evicted requests in groups of 32 | The same sample and retries. Up to 31 more records stay tracked. |
+| `mutants.toml` | Three mutants no longer matched their code once | **Broken:** `check-mutants` exited before its first build. They follow their code again. |
+| `wrong-closing-price` | Other text | The same bug. Not run for this review. |
+| `membership.pml`, `boots.pml` | The two retained voters of an exchange are a quorum | Follows the code. A new case fails without the new guard. |
+| Checkers of the simulation, `check` and `audit` | Count busts, splits and credit | Stricter. A bust may be missing from market data only on a day that may be archived. No checker of a cluster requires that an order within its credit limit is accepted. |
+| `BlockLogTest` | 64 open files, not 16 | Follows the larger pool, and stays exact. |
+| `SocketOffloaderTest`, `WarmUpPolicyTest`, `EarlierSchemaTest`, `LoadBalancingTest`, `VerdictEquivalenceTest` | New thresholds, cases and methods | As strict. |
+
 ## Narrowed promises
 
 The other pages were compared with those of `ddc2b944`, and then with those of `ca25d2fe`.
