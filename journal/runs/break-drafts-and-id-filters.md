@@ -10,7 +10,7 @@ The [changed checks](../decisions/testing/changed-checks.md) have their own revi
 | `UnusedIdFilter` was in no heap budget. Since `da78cb21`, 33 cancels of unsent IDs a second enable it on every replica of a shard. | By reading: eight generations of 2 MiB and a copy of the highest IDs, so over 1 GiB for 64 shards, whose least heap is 576 MiB. No node was run out of memory. | All filters of a node share 1/16 of its heap. Counting them as ID filters was rejected: one firm could then make the venue `busy`. |
 | No test failed without the guard for a drafted retry behind outdated verdicts | A planted bug survived | A test and a mutant |
 | `VerdictEquivalenceTest` never had two generations of that filter, and had one thread | A planted bug survived | Cases with rising IDs and with real threads. Those fail without the lock of a lent flush, but not if `VerdictWriter` releases requests during screening. |
-| A hot shard drains a backlog slowly once it is tens of seconds old | Run 2 had seconds of 48,000 to 90,000/s with a million requests pending, between seconds of 390,000/s and more. Run 4 served 3,000 to 11,000/s for 18 s. | **Open**, and not profiled. The likely cause is a search for each late cancel and old retry, beyond the 10 s of ended IDs. |
+| A hot shard drains a backlog slowly once it is tens of seconds old | Run 2 had seconds of 48,000 to 90,000/s with a million requests pending, between seconds of 390,000/s and more. Run 4 served 3,000 to 11,000/s for 18 s. | **Open.** In a repeat of run 2, 4 and 1 of 12 stack samples of the two followers' hot loops were in searches while applying, so verdicts were left unresolved. A draft may leave those of any distance so (`canLeaveUnresolved`). That is a guess at the cause, and the earlier build was not compared. |
 | Fills arrived late after that backlog | In run 2, the load waited 30 s after its last result | **Open**, and not profiled. None was missing. |
 
 ## Runs on real processes
