@@ -13,6 +13,9 @@ apply once whichever process dies. A split is the hard case: the ledger has the 
 | At once if the instrument is idle, otherwise at the next close | Rejected: a split announced at noon would hit an illiquid instrument a day early. |
 | **Chosen:** the operator names the day. The shard stores the change and applies it in the entry that closes the day before, or at once if that day is open and has no trade. | The book is empty either way, so a tick change rebuilds no level. The day also keeps a forgotten ID from applying twice. |
 
+At first a change that was scheduled before a delisting took effect still applied after it, so a split moved the balances of a delisted instrument. Now the delisting
+withdraws such changes. Refusing them at submission was rejected: a delisting can be withdrawn, and can be submitted after them.
+
 ## Where a split moves the shares
 
 | Option | Result |

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /**
  * Changes a shard's instruments between trading days, each with an empty book and before its first
@@ -98,15 +99,25 @@ public final class InstrumentChanges {
     };
   }
 
-  /** Starts the changes of {@code day}, whose instruments must have no orders. */
+  /**
+   * Starts the changes of {@code day}, whose instruments must have no orders, in the order of their
+   * submission. A delisting withdraws the changes of its instrument that have not started.
+   */
   void startDueChanges(int day) {
     for (int index = 0; index < records.size(); index++) {
       ChangeRecord record = records.get(index);
-      if (record.state() == State.SCHEDULED && record.change().day() <= day) {
+      if (record.state() == State.SCHEDULED
+          && record.change().day() <= day
+          && !isDelisted(record)) {
         records.set(index, record.withState(startChange(record), epochs.getOpenEpoch()));
       }
     }
+    withdrawScheduledChanges(this::isDelisted);
     updateDueSplits();
+  }
+
+  private boolean isDelisted(ChangeRecord record) {
+    return markets.getMarket(record.instrumentId()).isDelisted();
   }
 
   /** Returns an encoder of the current state that any thread may run. */
@@ -160,14 +171,19 @@ public final class InstrumentChanges {
 
   private int withdrawChange(WithdrawChange command) {
     var instrumentIds = Set.copyOf(command.instrumentIds());
+    withdrawScheduledChanges(
+        record ->
+            record.change().id().equals(command.changeId())
+                && instrumentIds.contains(record.instrumentId()));
+    return 0;
+  }
+
+  private void withdrawScheduledChanges(Predicate<ChangeRecord> filter) {
     records.replaceAll(
         record ->
-            record.state() == State.SCHEDULED
-                    && record.change().id().equals(command.changeId())
-                    && instrumentIds.contains(record.instrumentId())
+            record.state() == State.SCHEDULED && filter.test(record)
                 ? record.withState(State.WITHDRAWN, epochs.getOpenEpoch())
                 : record);
-    return 0;
   }
 
   private State startChange(ChangeRecord record) {

@@ -99,6 +99,18 @@ class InstrumentChangesTest {
   }
 
   @Test
+  void shouldWithdrawTheChangesThatFollowADelisting() {
+    submitChange("later-day", 3, THREE_FOR_TWO);
+    submitChange("before", 2, new TickChange(5));
+    submitChange("d", 2, new Delisting());
+    submitChange("after", 2, THREE_FOR_TWO);
+    closeDay(1);
+
+    assertThat(listStates())
+        .containsExactly(State.WITHDRAWN, State.APPLIED, State.APPLIED, State.WITHDRAWN);
+  }
+
+  @Test
   void shouldKeepADelistedInstrumentOutOfTheSchedule() {
     shard.applyCommand(new RunScheduleStep(1, ScheduleAction.START_OPENING_AUCTION, 0));
     submitBuy(10);

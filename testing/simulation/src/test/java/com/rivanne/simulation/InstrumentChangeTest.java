@@ -26,6 +26,7 @@ import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -189,14 +190,28 @@ class InstrumentChangeTest {
     assertThat(stream.nets()).isEqualTo(scenario.liveStream.nets());
     TradingCalendar calendar = scenario.awaitResult(history.getLedger().readCalendar()).calendar();
     List<ChangeRecord> records = scenario.awaitResult(client.listChanges());
-    assertThat(records).allMatch(record -> record.state() == State.APPLIED);
+    checkStates(records);
     assertThat(records.stream().map(record -> record.withState(State.SCHEDULED, 0)))
         .doesNotHaveDuplicates()
         .containsAll(
             confirmedRecords.stream().map(record -> record.withState(State.SCHEDULED, 0)).toList());
-    records.forEach(record -> checkTiming(record, stream.reports(), calendar));
-    checkTickSizes(records, stream.reports());
-    return checkNets(records, stream);
+    var applied = records.stream().filter(record -> record.state() == State.APPLIED).toList();
+    applied.forEach(record -> checkTiming(record, stream.reports(), calendar));
+    checkTickSizes(applied, stream.reports());
+    return checkNets(applied, stream);
+  }
+
+  /** An instrument's changes are applied through its delisting, and withdrawn after it. */
+  private static void checkStates(List<ChangeRecord> records) {
+    BitSet delistedIds = new BitSet();
+    for (ChangeRecord record : records) {
+      assertThat(record.state())
+          .as("state of %s", record)
+          .isEqualTo(delistedIds.get(record.instrumentId()) ? State.WITHDRAWN : State.APPLIED);
+      if (record.change().terms() instanceof Delisting) {
+        delistedIds.set(record.instrumentId());
+      }
+    }
   }
 
   /** No trade of the change's day precedes it, and none follows a delisting. */
