@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Credit limits through each kind of client. Each test has its own firm. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class CreditLimitTest {
+class CreditInterfacesTest {
   private Path directory;
   private SplitCluster cluster;
 
