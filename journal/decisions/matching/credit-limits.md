@@ -49,7 +49,7 @@ and were charged to other code.
 
 With limits, about half of the cost is the count's visit of each firm that has changed. The next step is to report a change only above about L/4096, and exactly only for the firms with a published total or a request.
 
-Three runs on 16 CPUs with all firms limited had a settlement p99 of 33 to 62 s, and a fourth with warm-up code for limits 50 s. A machine of that size does not warm up, 13 CPUs were pinned, and the ledger
+Three runs on 16 CPUs with all firms limited had a settlement p99 of 33 to 62 s. A machine of that size does not warm up, 13 CPUs were pinned, and the ledger
 nodes, followers too, got almost no CPU beside the compilers and the profiler. With a warm-up, fewer loops and 300,000 requests/s it was 133 ms. No run without limits was made for comparison.
 The warm-up now sets and lifts limits, since a first limit would otherwise [deoptimize](../performance/deoptimization.md) the order path. Its gain was not measured.
 

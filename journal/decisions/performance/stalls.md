@@ -118,3 +118,39 @@ One run at 2M/s, with 103 s of steal and syncs of 256 KiB, had 5.9/23.
 `news` held 3M/s for 13 s at 5.0/20 on 18 matching loops, with its hot leader's loop 75% busy. With another seed and 90 s, that loop
 reached 98% and the shard fell behind after 14 s, while the median shard's p99 stayed at 13 ms. Its rate is at the limit of one thread.
 Moving reports, packing and Raft off that loop is still untried.
+
+## Attributing late answers
+
+A temporary trace put loop iterations over 3 ms, log writes over 3 ms and JVM pauses on one clock with the scheduled times of answers over 10 ms, and blamed the longest
+event that overlapped each. `open` at 3M/s at `203681f7` on the EPYC; percent of all requests, of which the target allows 1:
+
+| Steal, s | Late | Log writes | `RequestPipeline` | Long iterations of the load | Descheduled loops | Collections | No stall |
+|---|---|---|---|---|---|---|---|
+| 6 | 6.1 | 2.1 | 1.3 | 0.3 | 0.15 | 0.24 | 1.8 |
+| 58 | 25.3 | 16.5 | 2.7 | 1.4 | 1.3 | 0.34 | 1.7 |
+
+**Wrong guess:** that collections were the largest cause. `RequestPipeline` stalled for up to 42 ms when one late cancel [indexed a generation of ended IDs](overload-backlogs.md).
+Even without any stall, a median of 6.4 ms leaves too many answers late.
+
+A trace of the block layer showed two avoidable loads on the serial device. Neither change was timed alone.
+
+- **Read-ahead.** Workers read 7 to 36 MB/s in requests of 0.3 to 0.8 MB on average, because the device's read-ahead is 8 MiB. Large reads and the log's scrubber now ask for exactly their range.
+- **Zeros.** A matching node pre-wrote 0.5 GB of log a few seconds after its first traffic, which is inside the burst if nothing precedes it. A node that warms up now does it at its start.
+
+Between 14 and 40% of the log's writes also write the inode, whose modification time has changed. Syncing another file instead would avoid that, but flushes the device only on some file systems.
+
+## JVM options
+
+Eight JVMs ran `ShardBenchmark` at the same time on the Xeon, which resolves about 2%. Medians of 16 iterations, in ns for a request:
+
+| Options | Time |
+|---|---|
+| The nodes' own, twice | 904, 902 |
+| No safepoints in counted loops | 909 |
+| Also no unrolling, vectorization or range check elimination | 927 |
+| Twice the inlining limits | 968 |
+| AVX2 only | 918 |
+| The parallel collector | 921 |
+| Default trap limits, with type speculation | 861 |
+
+Only the last gains, and it [costs more at the step to a burst](deoptimization.md).
