@@ -64,6 +64,7 @@ It is the order path's only lock: a lookup or a snapshot waits for a flush that 
 | All steps | `news`, 3M/s, 25 s | 59 | 3.00 | 0 | 49 |
 | | `hot-cancels`, 3M/s, 22 s, profiled | 86 | 2.71 | 0 | 14,877 |
 | | 95% on one instrument with racing cancels, 1.5M/s, 12 s | 60 | 1.17 | 0 | 7,143 |
+| Without drafts for a backlog alone | `news`, 3M/s, 90 s | 21 | 3.00 | 0 | 35 |
 
 `news` holds, with its hot loop 79% busy and a p99 of 12 to 40 ms from the third second on. **Racing cancels miss both targets.** Alone, that instrument served 1.3 to 1.6M/s for seven
 seconds, and 0.6 to 0.7M/s once it was 4 s behind. In `hot-cancels` it served 0.8 to 1.0M/s at first.

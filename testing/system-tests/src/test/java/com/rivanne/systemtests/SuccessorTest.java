@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
@@ -85,7 +86,13 @@ class SuccessorTest extends UpFixture {
       waitForPeerEvent(current, "peer_connected");
       successor = launchNode(current);
 
-      Polling.waitUntil("the copy is superseded and exits", () -> hasExited(old, "has superseded"));
+      Polling.waitForValue(
+          "the copy is superseded and exits",
+          () ->
+              Stream.of(old, current)
+                  .map(directory -> contentOf(directory.getLogFile(NODE_NAME).toFile()))
+                  .toList(),
+          _ -> hasExited(old, "has superseded"));
     } finally {
       new NodeProcesses(old).stopNodes(List.of(NODE_NAME));
     }
