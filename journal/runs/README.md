@@ -17,6 +17,7 @@
 ## The order path
 
 - [After its stages were reworked](order-path-stages.md)
+- [After drafts and the fixes for overload](order-path-drafts.md)
 
 ## Earlier measurements
 

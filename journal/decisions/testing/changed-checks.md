@@ -135,3 +135,6 @@ The other pages were compared with those of `ddc2b944`, and then with those of `
 | A repeated FIX request gets its first rejection | `unknown` first if the order's status cannot be stated; another rejection after an archiving or a reuse of `OrigClOrdID` | The first follows [a fix](../../bugs/fix/fix-busy-after-stored-rejection.md). The others are [open bugs](../../bugs/fix/fix-repeated-order-id-rejection.md) in the README. |
 | A FIX mass cancel leaves no earlier order live | After a reset, the earlier connection's requests can execute behind it for 5 s | States [existing behavior](../../bugs/fix/fix-held-input-at-disconnect.md). No order across connections was promised. |
 | Beyond the order rate, orders are `busy` | A FIX repeat gets its first outcome | Follows [a fix](../../bugs/fix/fix-reports-behind-rate-limited-repeats.md). Nothing executes. |
+
+`InstrumentChangeTest` required every change to be applied. Since `e543ba82` it requires an instrument's changes to be applied through its delisting, and withdrawn after it. A second reader
+found that as strict, because each record still has exactly one allowed state.
