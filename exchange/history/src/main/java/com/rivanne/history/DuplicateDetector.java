@@ -21,6 +21,7 @@ final class DuplicateDetector {
   // A replica that has recorded this many blocks without admitting a request no longer leads.
   private static final int MAX_FOLLOWED_BLOCK_COUNT = 256;
   private static final int MIN_ENDED_ID_WORD_COUNT = 16;
+  private static final long NO_BLOCK = -1;
 
   private final int shard;
   private final int maxPrefetchCount;
@@ -31,9 +32,12 @@ final class DuplicateDetector {
   private final RecentResults recentResults;
   private final EndedIdCache endedIds;
   private final UnusedIdFilter unusedIds;
+  private final CancelledBlocks cancelledBlocks = new CancelledBlocks();
 
   private final OrderRequest undatedRequest = new OrderRequest();
   private FirstUse foundUse = new FirstUse();
+  // The block in which a search has found foundUse, or NO_BLOCK if a cache had it.
+  private long searchedBlock = NO_BLOCK;
   private DayEnds dayEnds = DayEnds.NONE;
   private int followedBlockCount;
   private boolean sendDayCheckEnabled;
@@ -210,6 +214,9 @@ final class DuplicateDetector {
     }
     Lookup lookup = findId(request, id, caller);
     if (lookup == Lookup.FOUND) {
+      if (ofOpenDay && searchedBlock != NO_BLOCK && cancelledBlocks.countSearch(searchedBlock)) {
+        searches.loadBlock(searchedBlock);
+      }
       return ofOpenDay || isFoundUseChangeableBy(request)
           ? OriginalUse.USED
           : OriginalUse.CLOSED_DAY;
@@ -325,6 +332,7 @@ final class DuplicateDetector {
 
   private Lookup searchForId(long hash, OrderRequest request, ClientOrderId id, Caller caller) {
     FirstUse use = searches.findCachedUse(hash, request, id);
+    searchedBlock = NO_BLOCK;
     if (use == null && caller == Caller.PREFETCH) {
       searches.queueSearch(hash, request, id);
       return Lookup.PENDING;
@@ -335,6 +343,7 @@ final class DuplicateDetector {
         return Lookup.PENDING;
       }
       use = search.getUse();
+      searchedBlock = search.getBlockNumber();
     }
     if (use == null) {
       if (caller == Caller.ADMISSION && isInUnindexedRange(request, id)) {

@@ -18,18 +18,28 @@ import org.jspecify.annotations.Nullable;
  * ever used. This cache answers that for every order that ended in the last 10 s. It appends whole
  * keys, 16 bytes for a numeric ID, and indexes them as they are added. Beyond 96 MiB for an event
  * loop, each shard keeps three generations of about a second, or of 4 MiB.
+ *
+ * <p>Neither limit drops a generation that cancels still name. A backlog reaches further back only
+ * gradually, so it meets the oldest generation before that expires, and keeps it and all later
+ * ones. Only an eighth of the loop's heap bounds that, at about 25 bytes for a request.
  */
 final class EndedIdCache {
   static final int MAX_KEY_WORD_COUNT = 1 + ClientOrderId.TEXT_WORD_COUNT;
-  // A client's default timeout, which bounds how late a cancel arrives.
+  // A client's default timeout. Only a backlog in the application makes a cancel later.
   static final long RETENTION_US = TimeUnit.SECONDS.toMicros(10);
+  // A generation is in use for this long after a lookup has found a key in it.
+  static final long USE_TIMEOUT_US = TimeUnit.SECONDS.toMicros(3);
 
   private static final long MIN_GENERATION_DURATION_US = TimeUnit.SECONDS.toMicros(1);
   private static final long MAX_GENERATION_DURATION_US = 4 * MIN_GENERATION_DURATION_US;
   // A shard keeps these also if others have used up the budget.
   private static final int GUARANTEED_GENERATION_COUNT = 3;
   private static final int INSTRUMENT_BITS = 17;
-  private static final int FIRM_BITS = 23;
+  private static final int FIRM_BITS = 21;
+  // The buckets of such a generation stay in the CPU cache while it is filled.
+  private static final int PREFERRED_MAX_WORD_COUNT = 1 << 19;
+  // Larger generations keep a lookup from visiting more than twice this many.
+  private static final int MIN_LARGE_GENERATION_COUNT = 12;
 
   private final int minCapacity;
   private final long[] soughtKey = new long[MAX_KEY_WORD_COUNT];
@@ -102,9 +112,7 @@ final class EndedIdCache {
     generation.finishKey(
         encodeKey(firm, instrumentId, id, generation.getWords(), generation.getEndOffset()));
     if (generation.isFull()) {
-      boolean isTooSmall = timeUs - generation.getStartTimeUs() < MIN_GENERATION_DURATION_US;
-      int capacity = generation.getCapacity() * (isTooSmall && !budget.isExceeded() ? 2 : 1);
-      startGeneration(Math.min(capacity, EndedIdGeneration.MAX_WORD_COUNT));
+      startGeneration(computeNextCapacity(generation));
     }
   }
 
@@ -116,11 +124,23 @@ final class EndedIdCache {
     encodeKey(firm, instrumentId, id, soughtKey, 0);
     long hash = EndedIdGeneration.hashKey(hasher, soughtKey, 0);
     for (int index = generations.size() - 1; index >= 0; index--) {
-      if (generations.get(index).containsKey(soughtKey, hash)) {
+      EndedIdGeneration generation = generations.get(index);
+      if (generation.containsKey(soughtKey, hash)) {
+        generation.setUseEndTimeUs(timeUs + USE_TIMEOUT_US);
         return true;
       }
     }
     return false;
+  }
+
+  private int computeNextCapacity(EndedIdGeneration full) {
+    boolean isTooSmall = timeUs - full.getStartTimeUs() < MIN_GENERATION_DURATION_US;
+    int capacity = full.getCapacity() * (isTooSmall && !budget.isExceeded() ? 2 : 1);
+    long shareWordCount = Long.highestOneBit(byteCount / Long.BYTES / MIN_LARGE_GENERATION_COUNT);
+    return Math.clamp(
+        shareWordCount,
+        Math.min(capacity, PREFERRED_MAX_WORD_COUNT),
+        EndedIdGeneration.MAX_WORD_COUNT);
   }
 
   private void startGeneration(int capacity) {
@@ -134,9 +154,12 @@ final class EndedIdCache {
   }
 
   private boolean canDropOldestGeneration() {
-    return generations.size() > 1
-        && (timeUs - generations.get(1).getStartTimeUs() > RETENTION_US
-            || (generations.size() >= GUARANTEED_GENERATION_COUNT && budget.isExceeded()));
+    if (generations.size() < 2
+        || (timeUs < generations.getFirst().getUseEndTimeUs() && !budget.isReserveExceeded())) {
+      return false;
+    }
+    return timeUs - generations.get(1).getStartTimeUs() > RETENTION_US
+        || (generations.size() >= GUARANTEED_GENERATION_COUNT && budget.isExceeded());
   }
 
   private EndedIdGeneration createGeneration(int capacity) {

@@ -14,7 +14,7 @@ import java.util.Arrays;
  */
 final class EndedIdGeneration {
   /** The low bits of a header, which the caller leaves 0. */
-  static final int LINK_BITS = 20;
+  static final int LINK_BITS = 22;
 
   static final int TEXT_WORD_COUNT_BITS = 3;
   static final int MAX_WORD_COUNT = 1 << (LINK_BITS - 1);
@@ -35,6 +35,7 @@ final class EndedIdGeneration {
   private int linkedWordCount;
   private int unlinkedKeyCount;
   private long startTimeUs;
+  private long useEndTimeUs;
 
   // Only written, so that the compiler cannot remove the loads that preload.
   @SuppressWarnings("UnusedVariable")
@@ -64,6 +65,15 @@ final class EndedIdGeneration {
     return startTimeUs;
   }
 
+  /** Returns the time until which this generation is in use. */
+  long getUseEndTimeUs() {
+    return useEndTimeUs;
+  }
+
+  void setUseEndTimeUs(long timeUs) {
+    useEndTimeUs = timeUs;
+  }
+
   /** Removes all keys. */
   void restart(long timeUs) {
     if (linkedWordCount > 0) {
@@ -73,6 +83,7 @@ final class EndedIdGeneration {
     linkedWordCount = 0;
     unlinkedKeyCount = 0;
     startTimeUs = timeUs;
+    useEndTimeUs = timeUs;
   }
 
   boolean isFull() {

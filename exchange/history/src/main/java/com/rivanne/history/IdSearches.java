@@ -90,6 +90,11 @@ final class IdSearches {
     @Nullable FirstUse getUse() {
       return request.getFirstUse();
     }
+
+    /** Returns the block of {@link #getUse}. */
+    long getBlockNumber() {
+      return request.getBlockNumber();
+    }
   }
 
   IdSearches(Workers workers, EventLog log, HistoryKeys keys, RetryCache cache) {
@@ -314,6 +319,17 @@ final class IdSearches {
     }
   }
 
+  /** Starts to load a block into the cache, unless it is open or the workers have no room. */
+  void loadBlock(long block) {
+    if (isCompleteBlock(block) && workerTaskCount < MAX_LOADING_TASKS && !isBlockLoaded(block)) {
+      cacheBlock(block, /* onLoop= */ false);
+    }
+  }
+
+  private boolean isCompleteBlock(long block) {
+    return block < log.getOpenBlockNumber() && block >= log.getFirstBlockNumber();
+  }
+
   private boolean isBlockLoaded(long block) {
     return cache.isLoaded(cacheOwnerId, block);
   }
@@ -350,7 +366,7 @@ final class IdSearches {
     if (use == null || !search.request.getScope().isDecidedBy(use)) {
       return;
     }
-    if (blockNumber < log.getOpenBlockNumber() && blockNumber >= log.getFirstBlockNumber()) {
+    if (isCompleteBlock(blockNumber)) {
       retriedBlocks.addSearch(blockNumber, countWaitingSearches());
       if (cache.countMiss(cacheOwnerId, blockNumber, log.getOpenBlockNumber())) {
         cacheBlock(blockNumber, onLoop);

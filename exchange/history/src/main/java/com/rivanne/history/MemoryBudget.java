@@ -8,10 +8,17 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class MemoryBudget {
   private final long limitBytes;
+  private final long reserveLimitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
   MemoryBudget(long limitBytes) {
+    this(limitBytes, limitBytes);
+  }
+
+  /** Entries that are in use may exceed {@code limitBytes}, up to {@code reserveLimitBytes}. */
+  MemoryBudget(long limitBytes, long reserveLimitBytes) {
     this.limitBytes = limitBytes;
+    this.reserveLimitBytes = Math.max(limitBytes, reserveLimitBytes);
   }
 
   /** {@code byteCount} is negative for memory that has been freed. */
@@ -21,5 +28,9 @@ final class MemoryBudget {
 
   boolean isExceeded() {
     return usedBytes.get() > limitBytes;
+  }
+
+  boolean isReserveExceeded() {
+    return usedBytes.get() > reserveLimitBytes;
   }
 }

@@ -38,6 +38,7 @@ public final class RetryCache {
   // has grown by more blocks. Other retries would not repay the decoding of a whole block.
   private static final int MAX_BLOCKS_BETWEEN_MISSES = 1;
   private static final long ENDED_ID_BYTES_PER_CACHED_REQUEST = 24;
+  private static final int ENDED_ID_HEAP_DIVISOR = 8;
   private static final int UNUSED_ID_HEAP_DIVISOR = 16;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
   private static final AtomicLong LAST_OWNER_ID = new AtomicLong();
@@ -66,7 +67,9 @@ public final class RetryCache {
   public RetryCache(int capacity, long loopHeapBytes) {
     unusedIdBudget = new MemoryBudget(loopHeapBytes / UNUSED_ID_HEAP_DIVISOR);
     generationCapacity = capacity / 2;
-    endedIdBudget = new MemoryBudget(capacity * ENDED_ID_BYTES_PER_CACHED_REQUEST);
+    endedIdBudget =
+        new MemoryBudget(
+            capacity * ENDED_ID_BYTES_PER_CACHED_REQUEST, loopHeapBytes / ENDED_ID_HEAP_DIVISOR);
   }
 
   /**

@@ -22,7 +22,7 @@ class EndedIdCacheTest {
 
   @Test
   void shouldMatchOnlyTheWholeKey() {
-    // Of the 48 buckets and filter bits, each pair of keys shares one under some of these seeds.
+    // Of the 40 buckets and filter bits, each pair of keys shares one under some of these seeds.
     for (int seed = 0; seed < 200; seed++) {
       for (ClientOrderId id : IDS) {
         EndedIdCache cache = createCache(new MemoryBudget(0));
@@ -84,6 +84,29 @@ class EndedIdCacheTest {
   }
 
   @Test
+  void shouldKeepTheIdsThatAGrowingBacklogNamesBeyondTheRetentionAndTheBudget() {
+    EndedIdCache cache = createCache(new MemoryBudget(200_000, Long.MAX_VALUE));
+    int idCount = 60 * IDS_PER_SECOND;
+
+    assertThat(countBacklogMisses(cache, idCount)).isZero();
+
+    long backlogByteCount = cache.getByteCount();
+    addIds(cache, idCount, idCount + 20 * IDS_PER_SECOND);
+
+    assertThat(countCachedIds(cache, 0, idCount)).isZero();
+    assertThat(cache.getByteCount()).isLessThan(backlogByteCount / 2);
+  }
+
+  @Test
+  void shouldDropIdsInUseBeyondTheReserve() {
+    int reserveBytes = 1_000_000;
+    EndedIdCache cache = createCache(new MemoryBudget(200_000, reserveBytes));
+
+    assertThat(countBacklogMisses(cache, 60 * IDS_PER_SECOND)).isPositive();
+    assertThat(cache.getByteCount()).isLessThan(2L * reserveBytes);
+  }
+
+  @Test
   void shouldTakeItsIdsAndTheirMemoryToAnotherBudget() {
     MemoryBudget first = new MemoryBudget(0);
     MemoryBudget second = new MemoryBudget(0);
@@ -108,8 +131,22 @@ class EndedIdCacheTest {
     return cache;
   }
 
-  private static void addIds(EndedIdCache cache, int idCount) {
+  /** Adds IDs while cancels name the one that was added at a quarter of the elapsed time. */
+  private static int countBacklogMisses(EndedIdCache cache, int idCount) {
+    int missCount = 0;
     for (int index = 0; index < idCount; index++) {
+      addIds(cache, index, index + 1);
+      missCount += cache.containsId(1, 0, createId(index / 4)) ? 0 : 1;
+    }
+    return missCount;
+  }
+
+  private static void addIds(EndedIdCache cache, int idCount) {
+    addIds(cache, 0, idCount);
+  }
+
+  private static void addIds(EndedIdCache cache, int firstIndex, int endIndex) {
+    for (int index = firstIndex; index < endIndex; index++) {
       cache.setTime(index * ID_INTERVAL_US);
       cache.addId(1, 0, createId(index));
     }

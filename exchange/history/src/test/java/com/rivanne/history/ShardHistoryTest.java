@@ -246,6 +246,19 @@ class ShardHistoryTest {
   }
 
   @Test
+  void shouldAnswerLateCancelsFromABlockInWhichTwoSearchesHaveEnded() {
+    acceptOrders(replica, 1, 500);
+    assertThat(replica.awaitLookup(() -> findOriginal(2))).isEqualTo(Lookup.FOUND);
+    acceptOrders(replica, 501, 900);
+    assertThat(replica.awaitLookup(() -> findOriginal(3))).isEqualTo(Lookup.FOUND);
+
+    replica.runAllTasks();
+
+    assertThat(findOriginal(4)).isEqualTo(Lookup.FOUND);
+    assertThat(findOriginal(100)).isEqualTo(Lookup.PENDING);
+  }
+
+  @Test
   void shouldFreeTheEndedIdsOfAFormerLeader() {
     prefetchOrder(1);
     replica.history.getRecorder().appendRejected(createOrder(1), Reason.BOOK_FULL);
