@@ -21,6 +21,7 @@ final class DuplicateDetector {
   // A replica that has recorded this many blocks without admitting a request no longer leads.
   private static final int MAX_FOLLOWED_BLOCK_COUNT = 256;
   private static final int MIN_ENDED_ID_WORD_COUNT = 16;
+  private static final int LATE_CANCELS_PER_SAMPLE = 32;
   private static final long NO_BLOCK = -1;
 
   private final int shard;
@@ -40,6 +41,9 @@ final class DuplicateDetector {
   private long searchedBlock = NO_BLOCK;
   private DayEnds dayEnds = DayEnds.NONE;
   private int followedBlockCount;
+  private int lateCancelCount;
+  // Until this time of the log, a follower keeps ended IDs too.
+  private long standbyEndTimeUs;
   private boolean sendDayCheckEnabled;
 
   /** Who needs a lookup, which decides how a search runs. */
@@ -133,12 +137,13 @@ final class DuplicateDetector {
 
   /**
    * See {@link HistoryKeys#onBlockStart}. While firms cancel refused orders, followers keep the
-   * leader's caches too. A new leader would otherwise search for most cancels of the backlog.
+   * leader's caches too, and while they cancel a hot shard's ended orders, its ended IDs. A new
+   * leader would otherwise search for most cancels of the backlog.
    */
   void onBlockStart(boolean startsDay, long timeUs) {
     keys.onBlockStart(startsDay);
     setTime(timeUs);
-    if (unusedIds.isEnabled()) {
+    if (unusedIds.isEnabled() || timeUs < standbyEndTimeUs) {
       endedIds.enable(getHasher());
     } else if (endedIds.isEnabled() && ++followedBlockCount > MAX_FOLLOWED_BLOCK_COUNT) {
       endedIds.disable();
@@ -174,6 +179,22 @@ final class DuplicateDetector {
     unusedIds.recordMiss();
     releaseSearches(request, id);
     addEndedId(request.getFirm(), request.getInstrumentId(), id);
+  }
+
+  /**
+   * Notes that the request names an ID that is used, but not live. A follower looks no ID up for
+   * admission, so a sample of these shows it which ended IDs are in use.
+   */
+  void onLateCancel(OrderRequest request, long timeUs) {
+    if (++lateCancelCount < LATE_CANCELS_PER_SAMPLE) {
+      return;
+    }
+    lateCancelCount = 0;
+    if (log.isHot()) {
+      standbyEndTimeUs = timeUs + EndedIdCache.RETENTION_US;
+    }
+    endedIds.containsId(
+        request.getFirm(), request.getInstrumentId(), request.getOriginalClientOrderId());
   }
 
   /** Notes that a late cancel may name {@code id}, which must have been added. */

@@ -122,8 +122,7 @@ final class EventLog {
   void startNextBlock(long firstSequence, long fillCount, long timeUs) {
     if (!(encoder instanceof EventRows rows)) {
       cachedBlocks.add(new CompleteBlock(encoder.copyBlock()));
-    } else if (openBlockNumber < hotEndBlockNumber
-        && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT) {
+    } else if (isHot() && openBlockNumber - writtenBlockCount < MAX_UNPACKED_BLOCK_COUNT) {
       cachedBlocks.add(new CompleteBlock(rows));
       encoder = rows.createSuccessor();
     } else {
@@ -139,6 +138,11 @@ final class EventLog {
     if (openBlockNumber - submittedBlockCount >= config.blocksPerWrite()) {
       submitCompleteBlocks();
     }
+  }
+
+  /** See {@link HistoryConfig#hotBlockDurationUs}. */
+  boolean isHot() {
+    return openBlockNumber < hotEndBlockNumber;
   }
 
   /** Leaves the packing of the next blocks to the writer, whatever their rate. */

@@ -208,6 +208,8 @@ public final class EventRecorder {
     }
     if (request.getAction() == Action.NEW) {
       addEndedId(request.getClientOrderId());
+    } else if (reason == Reason.ORDER_NOT_LIVE) {
+      duplicates.onLateCancel(request, event.timeUs);
     }
     publishEvent();
   }

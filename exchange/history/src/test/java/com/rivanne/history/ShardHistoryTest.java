@@ -11,6 +11,7 @@ import com.rivanne.cluster.history.HistoryResponse;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.KeyHasher;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -256,6 +257,27 @@ class ShardHistoryTest {
 
     assertThat(findOriginal(4)).isEqualTo(Lookup.FOUND);
     assertThat(findOriginal(100)).isEqualTo(Lookup.PENDING);
+  }
+
+  @Test
+  void shouldKeepEndedIdsOnAFollowerOnlyWhileAHotShardHasLateCancels() {
+    EventRecorder recorder = replica.history.getRecorder();
+    acceptOrders(replica, 1, 5000);
+    for (int id = 5001; id <= 5100; id++) {
+      OrderRequest cancel = createOrder(id).setAction(Action.CANCEL).setPrice(0).setQuantity(0);
+      cancel.getOriginalClientOrderId().setNumber(1);
+      recorder.appendRejected(cancel, Reason.ORDER_NOT_LIVE);
+    }
+    recorder.appendRejected(createOrder(5101), Reason.BOOK_FULL);
+
+    acceptOrders(replica, 5102, 10_000);
+
+    assertThat(findOriginal(5101)).isEqualTo(Lookup.FOUND);
+
+    replica.history.advanceTime(EndedIdCache.RETENTION_US);
+    acceptOrders(replica, 10_001, 15_000);
+
+    assertThat(findOriginal(5101)).isEqualTo(Lookup.PENDING);
   }
 
   @Test
