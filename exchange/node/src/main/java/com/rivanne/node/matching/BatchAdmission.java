@@ -20,6 +20,12 @@ import java.util.stream.Stream;
  * keeps their order. Owned by the shard's event loop.
  */
 final class BatchAdmission {
+  // Divides an entry's target size into the records that one fill may decode. A full entry has
+  // fewer. But held records fill no entry, and a new leader can get 200,000 that all need searches,
+  // which would keep its loop from Raft for longer than an election timeout.
+  private static final int TARGET_BYTES_PER_DECODED_RECORD = 16;
+
+  private final EventLoop loop;
   private final Listener listener;
   private final EntryBuilder builder;
   private final LowSpaceFilter filter;
@@ -31,6 +37,8 @@ final class BatchAdmission {
   private int windowQueueCount;
   private int queuedRequestCount;
   private int queuedByteCount;
+  // The records that the current fill may still decode.
+  private int decodeCredit;
   private boolean unblockDue;
   private boolean paused;
 
@@ -54,6 +62,7 @@ final class BatchAdmission {
   }
 
   BatchAdmission(EventLoop loop, Replica replica, ShardState state, Listener listener) {
+    this.loop = loop;
     this.listener = listener;
     builder = state.createEntryBuilder(this::requestResume);
     filter = new LowSpaceFilter(loop, replica, state, window, this::requestResume);
@@ -112,7 +121,7 @@ final class BatchAdmission {
 
   /**
    * Admits or answers requests until the open entry has {@code targetBytes}, or all others have to
-   * wait.
+   * wait. If it ends earlier, it asks the listener to resume in a later iteration.
    */
   void fillEntry(int targetBytes, Space space) {
     if (unblockDue || space == Space.EXHAUSTED) {
@@ -121,9 +130,10 @@ final class BatchAdmission {
         readyQueues.add(blockedQueues.removeFirst());
       }
     }
-    while (!readyQueues.isEmpty()
-        && (space == Space.EXHAUSTED || (!paused && builder.getLength() < targetBytes))) {
+    decodeCredit = Math.max(1, targetBytes / TARGET_BYTES_PER_DECODED_RECORD);
+    while (!readyQueues.isEmpty() && (space == Space.EXHAUSTED || canFill(targetBytes))) {
       readWindow(targetBytes);
+      decodeCredit -= builder.getWindowCount();
       while (windowQueueCount > 0) {
         windowQueueCount--;
         serveQueue(readyQueues.removeFirst(), space);
@@ -131,14 +141,22 @@ final class BatchAdmission {
     }
     // A prefetch decodes requests a second time, so for rare searches it pays only if the entry has
     // room.
-    if (!paused && builder.getLength() < targetBytes) {
-      for (RecordQueue queue : blockedQueues) {
-        queue.prefetchRecords(builder);
+    for (RecordQueue queue : blockedQueues) {
+      if (!canFill(targetBytes)) {
+        break;
       }
+      decodeCredit -= queue.prefetchRecords(builder);
+    }
+    if (decodeCredit <= 0) {
+      loop.execute(listener::onResumeRequested);
     }
     if (filter.isReadDue()) {
       filter.startRead(listChannels());
     }
+  }
+
+  private boolean canFill(int targetBytes) {
+    return !paused && builder.getLength() < targetBytes && decodeCredit > 0;
   }
 
   /** As {@link #fillEntry}, but only from the held streams, so that no further one is held. */
@@ -258,7 +276,7 @@ final class BatchAdmission {
     }
     queue.finishMove(builder, movedCount);
     if (queue.isBlockedOften()) {
-      queue.prefetchRecords(builder);
+      decodeCredit -= queue.prefetchRecords(builder);
     }
   }
 

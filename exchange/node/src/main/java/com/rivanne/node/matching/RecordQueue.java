@@ -188,10 +188,13 @@ final class RecordQueue {
     return recordCount;
   }
 
-  /** Starts the searches of a held stream's records behind the one that waits. */
-  void prefetchRecords(EntryBuilder builder) {
+  /**
+   * Starts the searches of a held stream's records behind the one that waits, and returns how many
+   * records it has decoded.
+   */
+  int prefetchRecords(EntryBuilder builder) {
     if (getRecordCount() == 1 || prefetched == null) {
-      return;
+      return 0;
     }
     // Otherwise each prefetched record would start its search only when it is the first.
     if (searchDiscardCount != builder.getSearchDiscardCount()) {
@@ -201,8 +204,10 @@ final class RecordQueue {
     }
     int offset = Math.max(readOffset, prefetchOffset);
     reader.wrap(buffer.getArray(), offset, buffer.getLength() - offset);
+    int earlierCount = prefetched.getCount();
     builder.prefetchRecords(reader, prefetched, MAX_PREFETCHED_COUNT);
     prefetchOffset = reader.getPosition();
+    return prefetched.getCount() - earlierCount;
   }
 
   void clear() {
