@@ -15,17 +15,20 @@ import java.util.stream.IntStream;
 /**
  * Alternates the {@link ShardBenchmark} of several builds in one JVM, in slices so short that a
  * host's changing load affects all alike. The arguments are a {@link Traffic} and each build's
- * class path, whose first element names it.
+ * class path, whose first element names it. A further {@code Traffic} among them applies to the
+ * builds after it.
  */
 public final class BuildComparison {
   private static final int REQUESTS_PER_SLICE = 100_000;
   private static final int WARMUP_SLICE_COUNT = 25;
   private static final int SLICE_COUNT = 40;
 
+  private final String name;
   private final Object benchmark;
 
   private BuildComparison(String classPath, String traffic)
       throws IOException, ReflectiveOperationException {
+    name = Path.of(classPath.split(File.pathSeparator, 2)[0]).getFileName() + " " + traffic;
     List<URL> urls = new ArrayList<>();
     for (String element : classPath.split(File.pathSeparator, -1)) {
       urls.add(Path.of(element).toUri().toURL());
@@ -43,8 +46,13 @@ public final class BuildComparison {
   public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
     System.getProperties().putIfAbsent(FlowRecorder.SEED_PROPERTY, "" + System.nanoTime());
     List<BuildComparison> builds = new ArrayList<>();
-    for (int index = 1; index < arguments.length; index++) {
-      builds.add(new BuildComparison(arguments[index], arguments[0]));
+    String traffic = arguments[0];
+    for (String argument : arguments) {
+      if (argument.matches("[A-Z_]+")) {
+        traffic = argument;
+      } else {
+        builds.add(new BuildComparison(argument, traffic));
+      }
     }
     double[][] timesNs = new double[builds.size()][SLICE_COUNT];
     for (int slice = -WARMUP_SLICE_COUNT; slice < SLICE_COUNT; slice++) {
@@ -63,7 +71,7 @@ public final class BuildComparison {
               .toArray();
       System.out.printf(
           "%s: mean %.0f ns, median ratio %.3f%n",
-          Path.of(arguments[build + 1].split(File.pathSeparator, 2)[0]).getFileName(),
+          builds.get(build).name,
           Arrays.stream(ownNs).sum() / SLICE_COUNT,
           ratios[SLICE_COUNT / 2]);
     }

@@ -1,6 +1,12 @@
 package com.rivanne.benchmarks;
 
 import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.control.CreditLimits;
+import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
+import com.rivanne.cluster.credit.CreditCount;
+import com.rivanne.cluster.credit.CreditCount.Receipt;
+import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.ReportSink;
@@ -39,6 +45,7 @@ final class FlowRecorder implements AutoCloseable {
   private static final int SETTLEMENT_LAG_EPOCHS = 2;
 
   private final Venue venue;
+  private final boolean hasCreditLimits;
   private final int requestsPerRound;
   private final long requestsPerEpoch;
   private final ShardGroup shards;
@@ -55,6 +62,7 @@ final class FlowRecorder implements AutoCloseable {
   /** The workload's rate and resting orders are scaled to the instruments of {@code venue}. */
   FlowRecorder(Venue venue, Traffic traffic, int meanRequestsPerEntry) throws IOException {
     this.venue = venue;
+    hasCreditLimits = traffic == Traffic.LIMITED_FIRMS;
     requestsPerRound = meanRequestsPerEntry * venue.shardCount();
     double share = (double) venue.instrumentCount() / Venue.FULL_INSTRUMENT_COUNT;
     Workload full = traffic.loadWorkload();
@@ -127,11 +135,28 @@ final class FlowRecorder implements AutoCloseable {
       sealedEpoch++;
       long settledEpoch = Math.max(0, sealedEpoch - SETTLEMENT_LAG_EPOCHS);
       byte[] seal = ShardEntries.encodeSealEpoch(sealedEpoch, settledEpoch);
-      logs.forEach(
-          log -> entries.add(log.commitEntry(new Round.Entry(log.shard, seal, new byte[0], 0))));
+      logs.forEach(log -> entries.add(log.commitPayload(seal)));
+      if (hasCreditLimits) {
+        logs.forEach(log -> entries.add(log.commitPayload(encodeCreditEntry(log.shard))));
+      }
     }
     tracker.expireEndedOrders((_, _) -> true);
     return new Round(entries);
+  }
+
+  /** Returns the entry that sets the limits after the first seal, and a count after any other. */
+  private byte[] encodeCreditEntry(int shard) {
+    if (sealedEpoch == 1) {
+      long limit = CreditLimits.MAX_LIMIT;
+      return ShardEntries.encodeCommand(
+shards.getState(shard).getCommands().getControls().revision(),
+          new SetCreditLimits(ClusterConfig.ALL_FIRMS, limit, limit, 0, Venue.FULL_SHARD_COUNT));
+    }
+    ExposureReport report = shards.getState(shard).getCredit().getReport();
+    List<Receipt> receipts =
+        report == null ? List.of() : List.of(new Receipt(report.digest(), FirmSet.EMPTY));
+    return ShardEntries.encodeCreditCount(
+        new CreditCount(sealedEpoch, receipts, true, new byte[0], FirmSet.EMPTY));
   }
 
   /** The log of one shard, and the requests that wait for its next entry. */
@@ -160,7 +185,11 @@ final class FlowRecorder implements AutoCloseable {
       return commitEntry(shards.buildEntry(shard, batch, correlationIds.size()));
     }
 
-    Round.Entry commitEntry(Round.Entry entry) {
+    Round.Entry commitPayload(byte[] payload) {
+      return commitEntry(new Round.Entry(shard, payload, new byte[0], 0));
+    }
+
+    private Round.Entry commitEntry(Round.Entry entry) {
       shards.applyOwnEntry(entry, this);
       return entry;
     }

@@ -44,6 +44,10 @@ final class ShardGroup implements AutoCloseable {
     shards[shard].getHistory().setLiveTarget(target);
   }
 
+  ShardState getState(int shard) {
+    return shards[shard];
+  }
+
   /** Builds an entry as a leader does, and blocks whenever a request waits for a search. */
   Round.Entry buildEntry(int shard, byte[] batch, int requestCount) {
     records.wrap(batch);

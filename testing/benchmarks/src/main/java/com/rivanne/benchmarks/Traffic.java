@@ -6,6 +6,8 @@ import com.rivanne.load.workload.WorkloadLoader;
 /** The workloads of the load generator that the benchmarks replay. */
 public enum Traffic {
   OPEN,
+  /** As {@link #OPEN}, with credit limits for all firms that refuse nothing. */
+  LIMITED_FIRMS,
   QUOTING,
   NEWS,
   /** As {@link #OPEN}, but all firms are equally active and every client order ID is random. */
@@ -25,7 +27,7 @@ public enum Traffic {
 
   Workload loadWorkload() {
     return switch (this) {
-      case OPEN -> WorkloadLoader.loadWorkload("open");
+      case OPEN, LIMITED_FIRMS -> WorkloadLoader.loadWorkload("open");
       case QUOTING -> WorkloadLoader.loadWorkload("quoting");
       case NEWS -> WorkloadLoader.loadWorkload("news");
       case RANDOM_IDS -> parseFlow("firm_skew = 0.0\nid_schemes = { sequential = 0, random = 1 }");

@@ -11,10 +11,11 @@ import java.util.stream.IntStream;
 /** The shards and instruments that one benchmark thread serves. */
 record Venue(int shardCount, int instrumentCount) {
   static final int FIRM_COUNT = 40_000;
+  static final int FULL_SHARD_COUNT = 64;
   static final int FULL_INSTRUMENT_COUNT = 2400;
 
   /** The share of one event loop, on a node that runs 64 shards on four of them. */
-  static final Venue EVENT_LOOP = new Venue(16, FULL_INSTRUMENT_COUNT / 4);
+  static final Venue EVENT_LOOP = new Venue(FULL_SHARD_COUNT / 4, FULL_INSTRUMENT_COUNT / 4);
 
   private static final int CONNECTION_COUNT = 256;
   static final long TICK_SIZE = 100;
