@@ -64,8 +64,8 @@ inline drop_grant(shard) {
   d_step { granted_level[shard] > 0 -> granted_level[shard] = 0 }
 }
 
-/* ShardCredit.applyCount. The shard knows only whether the total is over the limit. */
-inline apply_count(shard, count, has_refused_order) {
+/* ShardCredit.applyCount. The shard knows only whether the total is over the limit, and may omit any change. */
+inline apply_count(shard, count, has_refused_order, omits_change) {
   d_step {
     !CONTAINS(counts[count].applied_shards, shard) ->
     is_confirmed =
@@ -76,7 +76,7 @@ inline apply_count(shard, count, has_refused_order) {
     :: else
     fi;
     counted = MAX(reported[shard], granted_level[shard]);
-    next_report = MAX(exposure[shard], granted_level[shard]);
+    next_report = MAX((omits_change && is_confirmed -> reported[shard] : exposure[shard]), granted_level[shard]);
     if
     :: is_confirmed && counts[count].is_over_limit && HAS_GUARD(published_excess) ->
        ceiling[shard] = counted - 1
@@ -167,8 +167,10 @@ inline run_shard(shard) {
   :: accept_order(shard)
   :: lower_exposure(shard)
   :: drop_grant(shard)
-  :: apply_count(shard, CURRENT, false)
-  :: apply_count(shard, STALE, false)
+  :: apply_count(shard, CURRENT, false, false)
+  :: apply_count(shard, CURRENT, false, true)
+  :: apply_count(shard, STALE, false, false)
+  :: apply_count(shard, STALE, false, true)
   :: collect_report(shard)
   fi
 }
@@ -179,7 +181,7 @@ active proctype Venue() {
        if
        :: run_shard(0)
        :: run_shard(1)
-       :: apply_count(0, CURRENT, true)
+       :: apply_count(0, CURRENT, true, false)
        :: start_next_count(false)
        :: start_next_count(true)
        :: replace_counter(false)

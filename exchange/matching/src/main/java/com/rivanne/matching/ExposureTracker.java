@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.settlement.ShardEpochs;
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
 import com.rivanne.cluster.control.CreditLimits;
@@ -38,18 +39,21 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
   private final Markets markets;
   private final OrderStore orders;
 
-  private final ShardCredit credit = new ShardCredit();
-  private final ExposureTable table = credit.getTable();
-  private final TradedValues tradedValues = credit.getTradedValues();
+  private final ShardCredit credit;
+  private final ExposureTable table;
+  private final TradedValues tradedValues;
   // By instrument and order ID, the prices of the orders that count above their limit price.
   private final Int2ObjectHashMap<Long2LongHashMap> auctionPrices = new Int2ObjectHashMap<>();
 
   // The last epoch that can have fills from before cluster version 5.
   private long upgradeEpoch;
 
-  ExposureTracker(Markets markets) {
+  ExposureTracker(Markets markets, ShardEpochs epochs) {
     this.markets = markets;
     orders = markets.getOrders();
+    credit = new ShardCredit(epochs);
+    table = credit.getTable();
+    tradedValues = credit.getTradedValues();
   }
 
   /** Returns {@code price} times {@code quantity}, or {@code SATURATED} if that is less. */
@@ -82,7 +86,6 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
 
   /** Call once every order of the day has expired. */
   void startDay() {
-
     auctionPrices.clear();
     credit.startDay();
   }
@@ -112,24 +115,23 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
   }
 
   /** Records a fill at the limit price of the order that rested. */
-  void addFill(OrderRequest incoming, int buyFirm, int sellFirm, long value) {
-    tradedValues.addFill(buyFirm, sellFirm, value);
+  void addFill(OrderRequest incoming, long value) {
     table.changeCommittedValue(incoming.getFirm(), incoming.getSideCode(), value);
   }
 
   void addAuctionFill(int buyOrder, int sellOrder, long price, long quantity) {
-    tradedValues.addFill(orders.getFirm(buyOrder), orders.getFirm(sellOrder), price * quantity);
     if (!table.isEmpty()) {
       fillAuctionOrder(buyOrder, BUY, price, quantity);
       fillAuctionOrder(sellOrder, SELL, price, quantity);
     }
   }
 
-  /** Takes a busted fill of the open day out of both firms' exposures. */
+  /** Takes a busted fill of the open day out of both firms' exposures. Call right after the epoch has got its reversal. */
   void reverseFill(BustedFill fill) {
+    tradedValues.skipLastFill();
     if (fill.epoch() > upgradeEpoch) {
-      tradedValues.subtractValue(fill.buyer().firm(), BUY, fill.price() * fill.quantity());
-      tradedValues.subtractValue(fill.seller().firm(), SELL, fill.price() * fill.quantity());
+      table.subtractFill(fill.buyer().firm(), BUY, fill.price() * fill.quantity());
+      table.subtractFill(fill.seller().firm(), SELL, fill.price() * fill.quantity());
     }
   }
 

@@ -58,7 +58,7 @@ final class MatchingEngine {
     this.epochs = epochs;
     this.queries = queries;
 
-    exposures = new ExposureTracker(markets);
+    exposures = new ExposureTracker(markets, epochs);
     canceller = new OrderCanceller(markets, history, queries, exposures);
     bulkCanceller = new BulkCanceller(markets, history, canceller);
     preview = new MatchPreview(markets);

@@ -38,7 +38,7 @@ final class TradeRecorder implements FillListener {
     int buyFirm = incoming.getFirm() ^ swapBits;
     int sellFirm = passive.getFirm() ^ swapBits;
     epochs.addFill(incoming.getInstrumentId(), buyFirm, sellFirm, price, quantity);
-    exposures.addFill(incoming, buyFirm, sellFirm, price * quantity);
+    exposures.addFill(incoming, price * quantity);
   }
 
   void recordAuctionFill(

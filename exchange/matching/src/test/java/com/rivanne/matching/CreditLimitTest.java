@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import java.util.stream.IntStream;
 import static com.rivanne.cluster.control.ShardCommand.SetCreditLimits.UNCHANGED;
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createCancel;
@@ -120,6 +121,73 @@ class CreditLimitTest {
       assertThat(venue.submitUntilFinal(0, createBuy("b" + index, 50, 1))).isEqualTo(NONE);
     }
     assertThat(venue.submitUntilFinal(0, createBuy("last", 1, 1))).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
+  void shouldReportASmallChangeOnlyWhenACountNamesTheFirm() {
+    venue.setGrossLimit(1_000_000, 100_000);
+    submitAll(createBuy("a", 5, 1));
+    venue.runCounts(2);
+
+    assertThat(venue.getCounter().describeFirm(1).gross()).isZero();
+    assertThat(venue.readFromLedger(1).gross()).isEqualTo(5);
+  }
+
+  @Test
+  void shouldDecideALargeOrderAtTheLimitWithTheUnreportedChanges() {
+    venue.setGrossLimit(1_000_000, 100_000);
+    venue.submitRequest(1, createBuy("small", 5, 1));
+    venue.runCounts(2);
+
+    assertThat(venue.submitUntilFinal(0, createBuy("a", 999_996, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(venue.submitUntilFinal(0, createBuy("b", 999_995, 1))).isEqualTo(NONE);
+  }
+
+  @Test
+  void shouldPublishAnExactFirstTotal() {
+    venue.setGrossLimit(1_000_000, 300_000);
+    venue.submitRequest(1, createBuy("small", 5, 1));
+    venue.runCounts(2);
+    venue.readFromLedger(1);
+    venue.submitRequest(1, createCancel("x", "small"));
+    venue.submitRequest(2, createBuy("first", 250_000, 1));
+    venue.runCounts(2);
+    venue.submitRequest(2, createBuy("second", 250_000, 1));
+    venue.runCounts(2);
+
+    assertThat(venue.submitUntilFinal(0, createBuy("rest", 500_000, 1))).isEqualTo(NONE);
+  }
+
+  @Test
+  void shouldReportWhatARestingOrderHasSoldInEpochsThatSettledBeforeTheCount() {
+    venue.setLimits(FIRM, UNCHANGED, 1_000_000, 300_000);
+    submitAll(createSell("s", 2000, 100));
+    venue.runCounts(2);
+    submitAll(createBuy("o", 2000, 100).setFirm(2));
+    for (long epoch = 1; epoch <= 3; epoch++) {
+      shard.applyEntry(ShardEntries.encodeSealEpoch(epoch, epoch - 1));
+    }
+    venue.runCounts(2);
+
+    assertThat(venue.submitUntilFinal(1, createBuy("b", 12_000, 100))).isEqualTo(NONE);
+  }
+
+  @Test
+  void shouldTrackEachFirmOfSeveralPagesSeparately() {
+    int firmCount = 25_000;
+    shard.applyCommand(new ExtendListing(new Listing(firmCount, List.of()), true));
+    venue.setLimits(ClusterConfig.ALL_FIRMS, 1_000_000, 2_000_000, DEFAULT_CAP);
+    submitAll(
+        IntStream.rangeClosed(1, firmCount)
+            .mapToObj(firm -> createBuy("a", firm, 1).setFirm(firm))
+            .toArray(OrderRequest[]::new));
+    venue.runCounts(1);
+    shard.restartFromSnapshot();
+
+    for (int firm = 1; firm <= firmCount; firm++) {
+      assertThat(venue.sumExposure(firm))
+          .isEqualTo(new FirmExposure(firm, firm, 0, 1_000_000, 2_000_000));
+    }
   }
 
   @Test

@@ -26,8 +26,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CreditPropertiesTest {
   private static final int SHARD_COUNT = 3;
   private static final long PRICE = 100;
-  private static final long MAX_GROSS = 60_000;
-  private static final long MAX_NET = 4_000;
+  // Limits of this many times the usual ones have tolerances above the value of a small order.
+  private static final int LARGE_LIMIT_FACTOR = 500;
 
   private final CreditVenue venue = new CreditVenue(SHARD_COUNT);
   private final Map<List<Long>, ExecutionReport> lastReports = new HashMap<>();
@@ -35,6 +35,8 @@ class CreditPropertiesTest {
   private final List<Sent> orders = new ArrayList<>();
   private final Set<Reason> reasons = EnumSet.noneOf(Reason.class);
   private Random random = new Random(0);
+  private long maxGross = 60_000;
+  private long maxNet = 4_000;
 
   private record Sent(int shard, OrderRequest request) {}
 
@@ -46,8 +48,20 @@ class CreditPropertiesTest {
   @MethodSource("listSeeds")
   void shouldStayWithinTheBoundWhenCountsAreLateLostOrRepeated(long seed) {
     random = new Random(seed);
-    long cap = 100L << (seed % 4);
-    venue.setLimits(FirmSet.of(1), MAX_GROSS, MAX_NET, cap);
+    runFaultyCounts(100L << (seed % 4), 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldStayWithinTheBoundWhenReportsOmitSmallChanges(long seed) {
+    random = new Random(seed);
+    maxGross *= LARGE_LIMIT_FACTOR;
+    maxNet *= LARGE_LIMIT_FACTOR;
+    runFaultyCounts((100L << (seed % 4)) * LARGE_LIMIT_FACTOR, LARGE_LIMIT_FACTOR);
+  }
+
+  private void runFaultyCounts(long cap, int quantityFactor) {
+    venue.setLimits(FirmSet.of(1), maxGross, maxNet, cap);
     List<CreditCount> counts = new ArrayList<>();
 
     for (int step = 0; step < 6000; step++) {
@@ -67,16 +81,16 @@ class CreditPropertiesTest {
       } else if (action < 510) {
         venue.getShard(shard).restartFromSnapshot();
       } else {
-        submitRandomRequest();
+        submitRandomRequest(random.nextBoolean() ? 1 : quantityFactor);
         FirmExposure expected = computeExposure();
         assertThat(venue.sumExposure(1)).isEqualTo(expected);
-        assertThat(expected.gross()).isLessThanOrEqualTo(MAX_GROSS + SHARD_COUNT * cap);
-        assertThat(expected.getNet()).isLessThanOrEqualTo(MAX_NET + SHARD_COUNT * cap);
+        assertThat(expected.gross()).isLessThanOrEqualTo(maxGross + SHARD_COUNT * cap);
+        assertThat(expected.getNet()).isLessThanOrEqualTo(maxNet + SHARD_COUNT * cap);
       }
     }
 
     venue.runCounts(25);
-    assertThat(venue.getCounter().describeFirm(1)).isEqualTo(computeExposure());
+    assertThat(venue.readFromLedger(1)).isEqualTo(computeExposure());
     assertThat(reasons).contains(Reason.NONE, Reason.CREDIT_PENDING, Reason.CREDIT_LIMIT);
   }
 
@@ -84,29 +98,72 @@ class CreditPropertiesTest {
   @MethodSource("listSeeds")
   void shouldDecideAsACentralCounterWhenOrdersAreTwoCountsApart(long seed) {
     random = new Random(seed);
-    venue.setLimits(FirmSet.of(1), MAX_GROSS, MAX_NET, 10L << seed);
+    venue.setLimits(FirmSet.of(1), maxGross, maxNet, 10L << seed);
 
     for (int step = 0; step < 400; step++) {
-      Sent order = createOrder();
-      OrderRequest request = order.request();
-      FirmExposure before = computeExposure();
-      long value = PRICE * request.getQuantity();
-      long net = request.getSide() == Side.BUY ? before.netLong() : before.netShort();
-      boolean fits =
-          request.getFirm() != 1 || (before.gross() + value <= MAX_GROSS && net + value <= MAX_NET);
-
-      Reason reason = venue.submitUntilFinal(order.shard(), request);
-
-      assertThat(reason).isEqualTo(fits ? Reason.NONE : Reason.CREDIT_LIMIT);
-      reasons.add(reason);
-      readReports(order.shard());
-      venue.runCounts(2);
+      submitAndCompare(createOrder());
     }
     assertThat(reasons).contains(Reason.NONE, Reason.CREDIT_LIMIT);
   }
 
-  private void submitRandomRequest() {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldDecideAsACentralCounterAtTheLimitWhenReportsOmitSmallChanges(long seed) {
+    random = new Random(seed);
+    maxGross *= 10 * LARGE_LIMIT_FACTOR;
+    maxNet *= LARGE_LIMIT_FACTOR;
+    long cap = maxNet / (4 << (seed % 3));
+    venue.setLimits(FirmSet.of(1), maxGross, maxNet, cap);
+    int inexactCount = 0;
+
+    for (int step = 0; step < 600; step++) {
+      Sent order = createOrder();
+      OrderRequest request = order.request();
+      int kind = request.getFirm() == 1 ? random.nextInt(100) : 99;
+      if (kind < 3) {
+        // The remaining credit, or one share more, which the next count finds free again.
+        long quantity = computeRemainingCredit(request.getSide()) / PRICE + random.nextInt(2);
+        request.setQuantity(Math.max(1, quantity)).setTimeInForce(TimeInForce.IOC);
+      } else if (kind < 20) {
+        request.setQuantity(1 + random.nextLong(cap / PRICE));
+      } else if (kind < 22) {
+        venue.submitRequest(order.shard(), Requests.createMassCancel("all" + step));
+        readReports(order.shard());
+        venue.runCounts(2);
+      }
+      submitAndCompare(order);
+      inexactCount += venue.getCounter().describeFirm(1).equals(computeExposure()) ? 0 : 1;
+    }
+
+    assertThat(reasons).contains(Reason.NONE, Reason.CREDIT_LIMIT);
+    assertThat(inexactCount).isPositive();
+    assertThat(venue.readFromLedger(1)).isEqualTo(computeExposure());
+  }
+
+  /** Requires the decision of a central counter, and then runs two counts. */
+  private void submitAndCompare(Sent order) {
+    OrderRequest request = order.request();
+    boolean fits =
+        request.getFirm() != 1
+            || PRICE * request.getQuantity() <= computeRemainingCredit(request.getSide());
+
+    Reason reason = venue.submitUntilFinal(order.shard(), request);
+
+    assertThat(reason).isEqualTo(fits ? Reason.NONE : Reason.CREDIT_LIMIT);
+    reasons.add(reason);
+    readReports(order.shard());
+    venue.runCounts(2);
+  }
+
+  private long computeRemainingCredit(Side side) {
+    FirmExposure used = computeExposure();
+    return Math.min(
+        maxGross - used.gross(), maxNet - (side == Side.BUY ? used.netLong() : used.netShort()));
+  }
+
+  private void submitRandomRequest(int quantityFactor) {
     Sent next = createOrder();
+    next.request().setQuantity(next.request().getQuantity() * quantityFactor);
     if (!orders.isEmpty() && random.nextInt(10) < 6) {
       Sent earlier = orders.get(Math.max(0, orders.size() - 1 - random.nextInt(20)));
       String id = next.request().getClientOrderId().toString();
@@ -158,7 +215,7 @@ class CreditPropertiesTest {
         committed[0] + committed[1],
         committed[0] - tradedValues[1],
         committed[1] - tradedValues[0],
-        MAX_GROSS,
-        MAX_NET);
+        maxGross,
+        maxNet);
   }
 }

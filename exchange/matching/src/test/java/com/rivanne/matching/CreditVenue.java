@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 final class CreditVenue {
   private final List<TestShard> shards;
   private CreditCounter counter;
+  private FirmSet exactFirms = FirmSet.EMPTY;
 
   CreditVenue(int shardCount) {
     shards =
@@ -69,6 +70,14 @@ final class CreditVenue {
         .reduce(FirmExposure.UNLIMITED, FirmExposure::addShard);
   }
 
+  /** Reads as the ledger's leader does, from a count that names {@code firm}. */
+  FirmExposure readFromLedger(int firm) {
+    exactFirms = FirmSet.of(firm);
+    runCounts(1);
+    exactFirms = FirmSet.EMPTY;
+    return counter.describeFirm(firm);
+  }
+
   void runCounts(int countCount) {
     for (int count = 0; count < countCount; count++) {
       advanceCount();
@@ -84,7 +93,7 @@ final class CreditVenue {
     if (counter.isBroken()) {
       replaceLeader();
     } else if (counter.hasAllReports()) {
-      counter.startNextCount();
+      counter.startNextCount(exactFirms);
     }
   }
 

@@ -35,6 +35,8 @@ public final class CreditCounter {
   private final BitSet changedFirms = new BitSet();
   // What the count that is being built adds to the sums, by firm.
   private final Int2ObjectHashMap<long[]> grants = new Int2ObjectHashMap<>();
+  // The firms with a request that only their exact sums can decide. Their shards repeat it.
+  private final BitSet undecidedFirms = new BitSet();
   private final TotalsPublisher publisher;
   private CreditCount count;
   private int missingReportCount;
@@ -100,8 +102,12 @@ public final class CreditCounter {
     }
   }
 
-  /** Replaces the count by the next one. Needs {@link #hasAllReports}. */
-  public void startNextCount() {
+  /**
+   * Replaces the count by the next one. Needs {@link #hasAllReports}.
+   *
+   * @param exactFirms the firms whose sums must be exact once that count has all reports
+   */
+  public void startNextCount(FirmSet exactFirms) {
     List<Receipt> receipts = new ArrayList<>();
     BitSet requestingFirms = new BitSet();
     for (int shard = 0; shard < reports.length; shard++) {
@@ -110,7 +116,8 @@ public final class CreditCounter {
     }
     count =
         publisher.createCount(
-            count.id() + 1, receipts, distinctLimits, changedFirms, requestingFirms);
+            count.id() + 1, receipts, distinctLimits, changedFirms, requestingFirms, exactFirms.union(FirmSet.of(undecidedFirms.stream().toArray())));
+    undecidedFirms.clear();
     changedFirms.clear();
     // The shards' next reports have the grants that they keep.
     changedFirms.or(requestingFirms);
@@ -126,7 +133,7 @@ public final class CreditCounter {
         .reduce(FirmSet.EMPTY, FirmSet::union);
   }
 
-  /** Needs {@link #hasTotals}. */
+  /** Needs {@link #hasTotals}. The result is exact for the firms that the count has named. */
   public FirmExposure describeFirm(int firm) {
     long[] totals = new long[EXPOSURE_COUNT];
     loadTotals(firm, totals);
@@ -169,16 +176,25 @@ public final class CreditCounter {
     ExposureRows.visitRows(
         report.requests(),
         (firm, increases) -> {
-          requestingFirms.set(firm);
           loadTotals(firm, totals);
+          boolean isCertain = true;
           for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
             long limit = TotalsPublisher.getLimit(limitsByShard[shard], firm, exposure);
-            if (limit != 0
-                && increases[exposure] > 0
-                && totals[exposure] + increases[exposure] > limit) {
-              return;
+            if (limit != 0 && increases[exposure] > 0) {
+              long excess = totals[exposure] + increases[exposure] - limit;
+              long maxError = publisher.getMaxError(limitsByShard[shard], firm, limit);
+              if (excess > maxError) {
+                requestingFirms.set(firm);
+                return;
+              }
+              isCertain &= excess <= -maxError;
             }
           }
+          if (!isCertain) {
+            undecidedFirms.set(firm);
+            return;
+          }
+          requestingFirms.set(firm);
           long[] granted = grants.computeIfAbsent(firm, _ -> new long[EXPOSURE_COUNT]);
           Arrays.setAll(
               granted, index -> Math.min(2 * SATURATED, granted[index] + increases[index]));

@@ -1,5 +1,6 @@
 package com.rivanne.settlement;
 
+import java.util.function.LongConsumer;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
@@ -54,6 +55,7 @@ public final class ShardEpochs {
   private long settledEpoch;
   private long minLedgerTerm;
   private SealArchive archive = SealArchive.EMPTY;
+  private LongConsumer sealListener = _ -> {};
 
   /** Returns the epoch of the next fill. */
   public long getOpenEpoch() {
@@ -85,6 +87,33 @@ public final class ShardEpochs {
   /** Returns the number of fills since the shard was created. */
   public long getFillCount() {
     return sealedTotals.fillCount() + openFillCount;
+  }
+
+  /**
+   * Sets what runs at the start of each {@link #sealEpochs}. It gets the number of the shard's first
+   * fills that {@link #loadFills} cannot read afterwards.
+   */
+  public void setSealListener(LongConsumer listener) {
+    sealListener = listener;
+  }
+
+  /**
+   * Sets {@code target} to the fills from {@code position} to {@code endPosition}, or to the end of
+   * the first one's epoch, which must be unsettled. A position counts the shard's earlier fills.
+   */
+  public void loadFills(long position, long endPosition, FillSlice target) {
+    long[] words = openFills;
+    long epochStart = sealedTotals.fillCount();
+    int fillCount = openFillCount;
+    for (long epoch = getOpenEpoch(); position < epochStart; ) {
+      ShardDelta delta = unsettledDeltas.lowerEntry(epoch).getValue();
+      epoch = delta.epoch();
+      words = delta.fills();
+      fillCount = delta.fillCount();
+      epochStart -= fillCount;
+    }
+    int firstFill = (int) (position - epochStart);
+    target.wrapWords(words, firstFill, (int) Math.min(endPosition - position, fillCount - firstFill));
   }
 
   /** Returns the summed digests of all fills since the shard was created. */
@@ -127,6 +156,9 @@ public final class ShardEpochs {
    */
   public void sealEpochs(long throughEpoch, long ledgerSettledEpoch) {
     long newSettledEpoch = Math.min(ledgerSettledEpoch, sealedEpoch);
+    Map.Entry<Long, ShardDelta> firstKept = unsettledDeltas.higherEntry(newSettledEpoch);
+    sealListener.accept(
+        (firstKept == null ? sealedTotals : firstKept.getValue().previousTotals()).fillCount());
     if (newSettledEpoch > settledEpoch) {
       settledEpoch = newSettledEpoch;
       removeSettledDeltas();

@@ -1,5 +1,6 @@
 package com.rivanne.settlement;
 
+import com.rivanne.cluster.ClusterConfig;
 import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
 import static com.rivanne.cluster.credit.ExposureRows.GROSS;
 
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A shard needs a total only if its cap alone would let the firm pass a limit, or to reject an
  * order whose reservation was denied. Every shard logs each total, so their number is limited. The
  * bound of the exposure needs only those that cross a limit; the others wait for their turn.
+ *
+ * <p>The shards report every change of a firm that has a total, and otherwise only those above a
+ * tolerance. So before a firm's first total that can wait, one count asks for its exact exposures.
+ * That starts a second cap below the limit, so an order within the cap fits in the meantime.
  */
 final class TotalsPublisher {
   // The totals that can wait, in one count and in the logs of all shards together.
@@ -39,6 +44,10 @@ final class TotalsPublisher {
   private final BitSet outdatedFirms = new BitSet();
   private final long[] totals = new long[EXPOSURE_COUNT];
   private List<CreditLimits> distinctLimits = List.of();
+  // The firms that the latest count has asked exact exposures of. The first gets full reports.
+  private FirmSet exactFirms = ClusterConfig.ALL_FIRMS;
+  // Those of them whose first totals wait for that.
+  private final BitSet preparedFirms = new BitSet();
   // Where the turn of the totals that can wait continues.
   private int nextFirm;
 
@@ -57,16 +66,25 @@ final class TotalsPublisher {
     return (exposure == GROSS ? limits.maxGross() : limits.maxNet()).getValue(firm);
   }
 
+  /** Returns how far the sum of the latest reports can be from an exposure with {@code limit}. */
+  long getMaxError(CreditLimits limits, int firm, long limit) {
+    return publishedTotals.containsKey(firm) || exactFirms.contains(firm)
+        ? 0
+        : sumTolerances(limits, firm, limit);
+  }
+
   /**
    * @param changedFirms the firms whose totals or limits may differ from those of the last call
    * @param newRequests the firms that have asked for a reservation; this class keeps the set
+   * @param requiredExactFirms the firms whose exact exposures the caller needs of this count
    */
   CreditCount createCount(
       long id,
       List<Receipt> receipts,
       List<CreditLimits> limits,
       BitSet changedFirms,
-      BitSet newRequests) {
+      BitSet newRequests,
+      FirmSet requiredExactFirms) {
     distinctLimits = limits;
     outdatedFirms.or(changedFirms);
     trackRequests(newRequests);
@@ -81,10 +99,15 @@ final class TotalsPublisher {
         outdatedFirms.clear(firm);
       } else if (newRequests.get(firm) || crossesLimit(firm, published, expected)) {
         selected.set(firm, ++urgentCount <= MAX_URGENT_TOTALS);
+      } else if (preparedFirms.get(firm)) {
+        selected.set(firm);
       }
     }
     outdatedFirms.andNot(selected);
+    preparedFirms.clear();
     selectDeferrableFirms(selected);
+    outdatedFirms.or(preparedFirms);
+    exactFirms = requiredExactFirms.union(FirmSet.of(preparedFirms.stream().toArray()));
     ExposureRows rows = new ExposureRows();
     IntStream.Builder withdrawnFirms = IntStream.builder();
     for (int firm = selected.nextSetBit(0); firm >= 0; firm = selected.nextSetBit(firm + 1)) {
@@ -102,7 +125,8 @@ final class TotalsPublisher {
         receipts,
         urgentCount <= MAX_URGENT_TOTALS,
         rows.takeRows(),
-        FirmSet.of(withdrawnFirms.build().toArray()));
+        FirmSet.of(withdrawnFirms.build().toArray()),
+        exactFirms);
   }
 
   private void trackRequests(BitSet newRequests) {
@@ -119,9 +143,32 @@ final class TotalsPublisher {
     for (int count = 0; count < maxDeferrableCount && !outdatedFirms.isEmpty(); count++) {
       int firm = outdatedFirms.nextSetBit(nextFirm);
       nextFirm = firm < 0 ? outdatedFirms.nextSetBit(0) : firm;
-      selected.set(nextFirm);
+      (hasExactSums(nextFirm) ? selected : preparedFirms).set(nextFirm);
       outdatedFirms.clear(nextFirm);
     }
+  }
+
+  private boolean hasExactSums(int firm) {
+    for (CreditLimits limits : distinctLimits) {
+      for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
+        long limit = getLimit(limits, firm, exposure);
+        if (limit != 0 && getMaxError(limits, firm, limit) != 0) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static long sumTolerances(CreditLimits limits, int firm, long limit) {
+    return limits.shardCount() * limits.getShardTolerance(firm, limit);
+  }
+
+  /** Returns the distance from {@code limit} within which the shards need the firm's total. */
+  private static long computeMargin(CreditLimits limits, int firm, long limit) {
+    long cap = limits.getShardCap(firm, limit);
+    long maxError = sumTolerances(limits, firm, limit);
+    return maxError == 0 ? cap : 2 * (cap + maxError);
   }
 
   /** Returns what the shards should have of {@code firm}, in an array that the next call reuses. */
@@ -130,7 +177,7 @@ final class TotalsPublisher {
     for (CreditLimits limits : distinctLimits) {
       for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
         long limit = getLimit(limits, firm, exposure);
-        if (limit != 0 && totals[exposure] + limits.getShardCap(firm, limit) > limit) {
+        if (limit != 0 && totals[exposure] + computeMargin(limits, firm, limit) > limit) {
           return totals;
         }
       }

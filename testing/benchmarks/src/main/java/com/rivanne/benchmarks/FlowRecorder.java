@@ -156,7 +156,7 @@ shards.getState(shard).getCommands().getControls().revision(),
     List<Receipt> receipts =
         report == null ? List.of() : List.of(new Receipt(report.digest(), FirmSet.EMPTY));
     return ShardEntries.encodeCreditCount(
-        new CreditCount(sealedEpoch, receipts, true, new byte[0], FirmSet.EMPTY));
+        new CreditCount(sealedEpoch, receipts, true, new byte[0], FirmSet.EMPTY, FirmSet.EMPTY));
   }
 
   /** The log of one shard, and the requests that wait for its next entry. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CreditOperator {
   private static final int RUN_PERCENT = 70;
+  private static final int LARGE_LIMIT_FACTOR = 200;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   // The mean value of an order.
   private static final long ORDER_VALUE =
@@ -136,12 +137,14 @@ final class CreditOperator {
       return;
     }
     active = true;
+    // Only large limits have tolerances above the value of an order.
+    double scale = choices.drawPercent(30) ? LARGE_LIMIT_FACTOR : 1;
     var command =
         new SetCreditLimits(
             firms,
-            choices.drawPercent(70) ? drawAmount(4, 200) : 0,
-            choices.drawPercent(70) ? drawAmount(2, 30) : 0,
-            choices.drawPercent(75) ? drawAmount(0.2, 5) : 0,
+            choices.drawPercent(70) ? drawAmount(4 * scale, 200 * scale) : 0,
+            choices.drawPercent(70) ? drawAmount(2 * scale, 30 * scale) : 0,
+            choices.drawPercent(75) ? drawAmount(0.2 * scale, 5 * scale) : 0,
             cluster.getConfig().getShardCount());
     long startTimeNs = run.getTimeNs();
     run.traceEvent("operator sends " + command);

@@ -26,6 +26,8 @@ public record CreditLimits(
   // By default the caps of all shards add up to this many limits. The journal's credit-limits.md
   // has the overshoot and the refusals of other values.
   private static final int DEFAULT_TOTAL_CAP_FACTOR = 4;
+  // The tolerances of all shards add up to at most the limit over this.
+  private static final int TOLERANCE_DIVISOR = 64;
 
   public static CreditLimits readFrom(ByteReader reader) {
     return new CreditLimits(
@@ -61,6 +63,15 @@ public record CreditLimits(
     long cap = shardCaps.getValue(firm);
     return Math.min(
         limit, cap == 0 ? Math.ceilDiv(DEFAULT_TOTAL_CAP_FACTOR * limit, shardCount) : cap);
+  }
+
+  /**
+   * Returns by how much an exposure on one shard may differ from what that shard has reported, for a
+   * firm that is far from {@code limit}. With a cap above a third of the limit, no firm is.
+   */
+  public long getShardTolerance(int firm, long limit) {
+    long cap = getShardCap(firm, limit);
+    return cap > limit / 3 ? 0 : Math.min(cap, limit / shardCount) / TOLERANCE_DIVISOR;
   }
 
   /** Returns the amount of money to which orders can raise an exposure with {@code limit}. */

@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param totals {@link ExposureRows} of the sums over all shards, grants included. They replace
  *     those that a shard has of the same firms.
  * @param withdrawnFirms the firms whose totals the shards no longer need
+ * @param exactFirms further firms whose every change the next reports must have
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CreditCount(
-    long id, List<Receipt> receipts, boolean complete, byte[] totals, FirmSet withdrawnFirms) {
+    long id, List<Receipt> receipts, boolean complete, byte[] totals, FirmSet withdrawnFirms, FirmSet exactFirms) {
   /**
    * What concerns only one shard.
    *
@@ -31,7 +32,7 @@ public record CreditCount(
   public record Receipt(long reportDigest, FirmSet grantedFirms) {}
 
   public static CreditCount createFirst(long id) {
-    return new CreditCount(id, List.of(), false, new byte[0], FirmSet.EMPTY);
+    return new CreditCount(id, List.of(), false, new byte[0], FirmSet.EMPTY, FirmSet.EMPTY);
   }
 
   public static @Nullable CreditCount readNullable(ByteReader reader) {
@@ -44,6 +45,7 @@ public record CreditCount(
         ListCodec.readList(reader, input -> new Receipt(input.readLong(), FirmSet.readFrom(input))),
         reader.readBoolean(),
         reader.readByteArray(),
+        FirmSet.readFrom(reader),
         FirmSet.readFrom(reader));
   }
 
@@ -66,12 +68,13 @@ public record CreditCount(
     writer.writeBoolean(complete);
     writer.writeByteArray(totals);
     withdrawnFirms.writeTo(writer);
+    exactFirms.writeTo(writer);
   }
 
   /** Returns the count for the log of {@code shard}, whose only receipt is that shard's. */
   public CreditCount selectShard(int shard) {
     return receipts.isEmpty()
         ? this
-        : new CreditCount(id, List.of(receipts.get(shard)), complete, totals, withdrawnFirms);
+        : new CreditCount(id, List.of(receipts.get(shard)), complete, totals, withdrawnFirms, exactFirms);
   }
 }

@@ -17,88 +17,115 @@ import java.util.function.Consumer;
  * One record for each firm with a credit limit on a shard: its exposures there, and the ceiling to
  * which an order may raise each. A gross exposure that reaches {@code SATURATED} freezes the record
  * for the day, so no sum overflows. Not thread-safe.
+ *
+ * <p>An exposure is the sum or difference of two values: what the firm has <i>committed</i> on a
+ * side, in fills and open orders, and what it has traded there. A firm counts as changed once a
+ * value passes a multiple of its <i>step</i>, a power of two. Until then each exposure has moved by
+ * less than two steps.
+ *
+ * <p>All that an order uses of a record is one cache line. The lines of eight firms are followed by
+ * their other words. A full page fills a region of G1, which aligns it.
  */
 public final class ExposureTable {
-  // Each of the first three is followed by a word for each exposure. An order reads only two.
-  static final int CURRENT = 0;
-  static final int CEILING = EXPOSURE_COUNT;
-  // What the shard's latest report has told the ledger.
-  static final int REPORTED = 2 * EXPOSURE_COUNT;
+  // By side.
+  private static final int COMMITTED = 0;
+  // By side, a copy of the traded value that may be too low, and so overstates a net exposure.
+  private static final int TRADED = 2;
+  // By exposure.
+  private static final int CEILING = 4;
+  // The lowest byte is the binary logarithm of the step, and the next that of the tolerated step.
+  private static final int STEP_SHIFTS = CEILING + EXPOSURE_COUNT;
+  private static final int LINE_WORDS = STEP_SHIFTS + 1;
+  // By exposure, what the shard's reports have told the ledger.
+  private static final int REPORTED = LINE_WORDS;
   // The gross cap, and then that of both net exposures.
-  static final int CAP = 3 * EXPOSURE_COUNT;
+  private static final int CAP = REPORTED + EXPOSURE_COUNT;
   private static final int WORD_COUNT = CAP + 2;
 
-  // Pages are few, so that their headers stay in the CPU cache.
-  private static final int PAGE_SHIFT = 11;
-  private static final int PAGE_WORDS = WORD_COUNT << PAGE_SHIFT;
+  private static final int GROUP_SHIFT = 3;
+  private static final int FIRMS_PER_GROUP = 1 << GROUP_SHIFT;
+  private static final int GROUP_WORDS = FIRMS_PER_GROUP * WORD_COUNT;
+  // With the array's header, these words fill a cache line.
+  private static final int PADDING_WORDS = 6;
+  private static final int GROUPS_PER_PAGE = ((1 << 20) / Long.BYTES - LINE_WORDS) / GROUP_WORDS;
+  private static final int GROUPS_PER_SMALL_PAGE = 128;
   private static final long[] NO_PAGE = {};
-  private static final int LIMITED_BITS = 0;
-  // The firms whose exposures may differ from the reported ones.
-  private static final int CHANGED_BITS = 1;
 
+  private final TradedValues tradedValues;
+  private final BitSet changedFirms = new BitSet();
   private long[][] pages = {};
-  // Both bitmaps, with a word of each for 64 firms.
-  private long[] bitmaps = {};
-  private int pageCount;
+  private long[] limitedBits = {};
+  private long pageWordCount;
 
   // Only written, so that the compiler cannot remove the loads.
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
+  ExposureTable(TradedValues tradedValues) {
+    this.tradedValues = tradedValues;
+  }
+
   /** Returns whether no firm has a record. */
   public boolean isEmpty() {
-    return pageCount == 0;
+    return pageWordCount == 0;
   }
 
   /** Accepts any number, also one that is no firm's. */
   public boolean isLimited(int firm) {
-    int index = getBitmapIndex(firm, LIMITED_BITS);
-    return index < bitmaps.length && ((bitmaps[index] >>> firm) & 1) != 0;
-  }
-
-  /** Returns whether an order that adds {@code value} leaves a limited firm within its ceilings. */
-  public boolean admitsIncrease(int firm, int side, long value) {
-    long[] page = getPage(firm);
-    int offset = getOffset(firm);
-    long grossRoom = page[offset + CEILING + GROSS] - page[offset + CURRENT + GROSS];
-    long netRoom = page[offset + CEILING + NET + side] - page[offset + CURRENT + NET + side];
-    return value <= Math.min(grossRoom, netRoom);
+    int index = firm >>> 6;
+    return index < limitedBits.length && ((limitedBits[index] >>> firm) & 1) != 0;
   }
 
   /**
    * Changes the value of the fills and open orders of {@code firm} on one side, if it is limited.
    */
   public void changeCommittedValue(int firm, int side, long change) {
-    if (isLimited(firm)) {
-      long[] page = getPage(firm);
-      int offset = getOffset(firm) + CURRENT;
-      if (page[offset + GROSS] < SATURATED) {
-        page[offset + GROSS] += change;
-        page[offset + NET + side] += change;
+    if (!isLimited(firm)) {
+      return;
+    }
+    long[] page = getPage(firm);
+    int offset = getLineOffset(firm);
+    if (page[offset + COMMITTED] + page[offset + COMMITTED + 1] < SATURATED) {
+      long previous = page[offset + COMMITTED + side];
+      page[offset + COMMITTED + side] = previous + change;
+      // A shift uses only the low six bits of its distance.
+      if (((previous ^ (previous + change)) >>> page[offset + STEP_SHIFTS]) != 0) {
+        markChanged(firm);
       }
-      markChanged(firm);
     }
   }
 
-  /** Offsets the other side's net exposure by a change in what a limited firm has traded on one. */
-  void changeTradedValue(int firm, int side, long change) {
-    // This can overflow only in a frozen record, whose net exposures are not read.
-    getPage(firm)[getOffset(firm) + CURRENT + NET + (side ^ 1)] -= change;
-    markChanged(firm);
+  /** Takes back what {@code firm} has traded on {@code side} in one fill, which is not pending. */
+  public void subtractFill(int firm, int side, long value) {
+    changeCommittedValue(firm, side, -value);
+    tradedValues.addValue(firm, side, -value);
+    if (isLimited(firm)) {
+      copyTradedValues(firm);
+    }
   }
 
-  /** Reads whole records into the CPU cache, and returns the firm that follows them or -1. */
-  int preloadRecords(BitSet firms, int firstFirm, int maxCount) {
-    long sum = 0;
-    int firm = firstFirm;
-    for (int count = 0; count < maxCount && firm >= 0; count++) {
-      long[] page = getPage(firm);
-      int offset = getOffset(firm);
-      sum += page[offset] + page[offset + REPORTED] + page[offset + WORD_COUNT - 1];
-      firm = firms.nextSetBit(firm + 1);
+  public long estimateHeapBytes() {
+    return pageWordCount * Long.BYTES;
+  }
+
+  /**
+   * Returns whether an order that adds {@code value} leaves a limited firm within its ceilings. A
+   * false result is exact only right after {@link #copyTradedValues}.
+   */
+  boolean admitsIncrease(int firm, int side, long value) {
+    long[] page = getPage(firm);
+    int offset = getLineOffset(firm);
+    long gross = page[offset + COMMITTED] + page[offset + COMMITTED + 1];
+    long net = page[offset + COMMITTED + side] - page[offset + TRADED + (side ^ 1)];
+    return value
+        <= Math.min(page[offset + CEILING + GROSS] - gross, page[offset + CEILING + NET + side] - net);
+  }
+
+  /** No fill may be pending. */
+  void copyTradedValues(int firm) {
+    for (int side = 0; side < 2; side++) {
+      setWord(firm, TRADED + side, tradedValues.getValue(firm, side));
     }
-    loadSink = sum;
-    return firm;
   }
 
   /** Reads the records of the first {@code count} requests into the CPU cache. */
@@ -110,141 +137,226 @@ public final class ExposureTable {
     for (int index = 0; index < count; index++) {
       int firm = requests[index].getFirm();
       if (isLimited(firm)) {
-        long[] page = getPage(firm);
-        sum += page[getOffset(firm)] + page[getOffset(firm) + REPORTED - 1];
+        sum += getPage(firm)[getLineOffset(firm)];
       }
     }
     loadSink = sum;
   }
 
-  public long estimateHeapBytes() {
-    return (long) pageCount * PAGE_WORDS * Long.BYTES;
+  /** Reads whole records into the CPU cache, and returns the firm that follows them or -1. */
+  int preloadRecords(BitSet firms, int firstFirm, int maxCount) {
+    long sum = 0;
+    int firm = firstFirm;
+    for (int count = 0; count < maxCount && firm >= 0; count++) {
+      sum += getWord(firm, COMMITTED) + getWord(firm, REPORTED) + getWord(firm, WORD_COUNT - 1);
+      firm = firms.nextSetBit(firm + 1);
+    }
+    loadSink = sum;
+    return firm;
   }
 
-  /** Returns an exposure of a firm that has a record, which is at most {@code SATURATED}. */
+  /**
+   * Returns an exposure, which is at most {@code SATURATED}, and 0 without a limit. No fill may be
+   * pending.
+   */
   long getExposure(int firm, int exposure) {
-    long[] page = getPage(firm);
-    int offset = getOffset(firm) + CURRENT;
-    return page[offset + GROSS] < SATURATED ? page[offset + exposure] : SATURATED;
+    if (!isLimited(firm)) {
+      return 0;
+    }
+    long gross = getWord(firm, COMMITTED) + getWord(firm, COMMITTED + 1);
+    if (exposure == GROSS || gross >= SATURATED) {
+      return Math.min(gross, SATURATED);
+    }
+    int side = exposure - NET;
+    return getWord(firm, COMMITTED + side) - tradedValues.getValue(firm, side ^ 1);
   }
 
-  long[] getPage(int firm) {
-    return pages[firm >>> PAGE_SHIFT];
+  long getCeiling(int firm, int exposure) {
+    return getWord(firm, CEILING + exposure);
   }
 
-  static int getOffset(int firm) {
-    return (firm & ((1 << PAGE_SHIFT) - 1)) * WORD_COUNT;
+  void setCeiling(int firm, int exposure, long ceiling) {
+    setWord(firm, CEILING + exposure, ceiling);
   }
 
-  /** Starts or ends the tracking of {@code firm}, and sets its exposures to zero. */
+  long getReported(int firm, int exposure) {
+    return getWord(firm, REPORTED + exposure);
+  }
+
+  void setReported(int firm, int exposure, long amount) {
+    setWord(firm, REPORTED + exposure, amount);
+  }
+
+  long getCap(int firm, int exposure) {
+    return getWord(firm, CAP + Math.min(exposure, NET));
+  }
+
+  void setCap(int firm, int exposure, long cap) {
+    setWord(firm, CAP + Math.min(exposure, NET), cap);
+  }
+
+  /**
+   * Sets how far an exposure may move before its firm counts as changed. Until {@link #selectStep},
+   * every change counts.
+   */
+  void setTolerance(int firm, long tolerance) {
+    long shift = Long.SIZE - 1L - Long.numberOfLeadingZeros(Math.max(1, tolerance / 2));
+    setStepShifts(firm, shift << Byte.SIZE);
+  }
+
+  /** Selects whether every change of {@code firm} counts. No fill may be pending. */
+  void selectStep(int firm, boolean exact) {
+    long toleratedShift = getWord(firm, STEP_SHIFTS) >>> Byte.SIZE;
+    setStepShifts(firm, (toleratedShift << Byte.SIZE) | (exact ? 0 : toleratedShift));
+  }
+
+  /**
+   * Starts or ends the tracking of {@code firm}, which starts without its open orders. No fill may
+   * be pending.
+   */
   void setLimited(int firm, boolean limited) {
-    createPage(firm);
-    int index = getBitmapIndex(firm, LIMITED_BITS);
-    bitmaps[index] = limited ? bitmaps[index] | (1L << firm) : bitmaps[index] & ~(1L << firm);
-    int offset = getOffset(firm) + CURRENT;
-    Arrays.fill(getPage(firm), offset, offset + EXPOSURE_COUNT, 0);
+    setLimitedBit(firm, limited);
+    for (int side = 0; side < 2; side++) {
+      setWord(firm, COMMITTED + side, tradedValues.getValue(firm, side));
+    }
+    copyTradedValues(firm);
+    setTolerance(firm, 0);
     markChanged(firm);
   }
 
   void markChanged(int firm) {
-    bitmaps[getBitmapIndex(firm, CHANGED_BITS)] |= 1L << firm;
+    changedFirms.set(firm);
   }
 
   BitSet listLimitedFirms() {
-    return copyBitmap(LIMITED_BITS);
+    return BitSet.valueOf(limitedBits);
   }
 
+  /** Also adds the pending fills. */
   BitSet takeChangedFirms() {
-    BitSet firms = copyBitmap(CHANGED_BITS);
-    for (int index = CHANGED_BITS; index < bitmaps.length; index += 2) {
-      bitmaps[index] = 0;
-    }
+    tradedValues.takeChangedFirms(changedFirms);
+    BitSet firms = (BitSet) changedFirms.clone();
+    changedFirms.clear();
     return firms;
   }
 
   void removeAllRecords() {
     pages = new long[0][];
-    bitmaps = new long[0];
-    pageCount = 0;
+    limitedBits = new long[0];
+    pageWordCount = 0;
+    changedFirms.clear();
+    tradedValues.clearSteps();
   }
 
   /** Returns an encoder of the current state that any thread may run. */
   Consumer<ByteWriter> captureState() {
-    ExposureTable copy = new ExposureTable();
+    tradedValues.takeChangedFirms(changedFirms);
+    ExposureTable copy = new ExposureTable(tradedValues);
     copy.pages = Arrays.stream(pages).map(long[]::clone).toArray(long[][]::new);
-    copy.bitmaps = bitmaps.clone();
+    copy.limitedBits = limitedBits.clone();
+    copy.changedFirms.or(changedFirms);
     return copy::writeTo;
   }
 
   void restoreState(ByteReader reader) {
     FirmSet limitedFirms = FirmSet.readFrom(reader);
-    FirmSet changedFirms = FirmSet.readFrom(reader);
-    long[] previous = new long[WORD_COUNT];
-    for (int firm : limitedFirms.union(changedFirms).streamFirms().toArray()) {
-      setLimited(firm, limitedFirms.contains(firm));
-      long[] page = getPage(firm);
-      int offset = getOffset(firm);
+    FirmSet changed = FirmSet.readFrom(reader);
+    int previousFirm = 0;
+    for (int firm : limitedFirms.union(changed).streamFirms().toArray()) {
+      setLimitedBit(firm, limitedFirms.contains(firm));
       for (int word = WORD_COUNT - 1; word >= 0; word--) {
-        page[offset + word] =
-            predictWord(page, offset, word, previous) + reader.readSignedVarLong();
+        setWord(firm, word, predictWord(firm, word, previousFirm) + reader.readSignedVarLong());
       }
-      System.arraycopy(page, offset, previous, 0, WORD_COUNT);
+      setStepShifts(firm, getWord(firm, STEP_SHIFTS));
+      previousFirm = firm;
     }
-    takeChangedFirms();
-    changedFirms.streamFirms().forEach(this::markChanged);
+    changed.streamFirms().forEach(this::markChanged);
   }
 
   private void writeTo(ByteWriter writer) {
     FirmSet limitedFirms = FirmSet.of(listLimitedFirms().stream().toArray());
-    FirmSet changedFirms = FirmSet.of(copyBitmap(CHANGED_BITS).stream().toArray());
+    FirmSet changed = FirmSet.of(changedFirms.stream().toArray());
     limitedFirms.writeTo(writer);
-    changedFirms.writeTo(writer);
-    long[] previous = new long[WORD_COUNT];
-    for (int firm : limitedFirms.union(changedFirms).streamFirms().toArray()) {
-      long[] page = getPage(firm);
-      int offset = getOffset(firm);
+    changed.writeTo(writer);
+    int previousFirm = 0;
+    for (int firm : limitedFirms.union(changed).streamFirms().toArray()) {
       for (int word = WORD_COUNT - 1; word >= 0; word--) {
-        writer.writeSignedVarLong(page[offset + word] - predictWord(page, offset, word, previous));
+        writer.writeSignedVarLong(getWord(firm, word) - predictWord(firm, word, previousFirm));
       }
-      System.arraycopy(page, offset, previous, 0, WORD_COUNT);
+      previousFirm = firm;
     }
   }
 
   /** Returns what a word of an idle firm's record holds, given its later words. */
-  private static long predictWord(long[] page, int offset, int word, long[] previousRecord) {
-    if (word >= REPORTED) {
-      return word >= CAP ? previousRecord[word] : 0;
+  private long predictWord(int firm, int word, int previousFirm) {
+    if (word >= CAP || word == STEP_SHIFTS) {
+      return previousFirm == 0 ? 0 : getWord(previousFirm, word);
     }
-    int exposure = word % EXPOSURE_COUNT;
-    return page[offset + REPORTED + exposure]
-        + (word >= CEILING ? page[offset + getCapWord(exposure)] : 0);
+    int exposure = word - CEILING;
+    return word >= CEILING && word < STEP_SHIFTS
+        ? getReported(firm, exposure) + getCap(firm, exposure)
+        : 0;
   }
 
-  static int getCapWord(int exposure) {
-    return CAP + Math.min(exposure, NET);
+  private void setStepShifts(int firm, long shifts) {
+    setWord(firm, STEP_SHIFTS, shifts);
+    tradedValues.setStepShift(firm, isLimited(firm) ? (byte) shifts : TradedValues.NO_STEPS);
   }
 
-  private static int getBitmapIndex(int firm, int bitmap) {
-    return 2 * (firm >>> 6) + bitmap;
+  private long getWord(int firm, int word) {
+    return getPage(firm)[getWordOffset(firm, word)];
   }
 
-  private BitSet copyBitmap(int bitmap) {
-    long[] words = new long[bitmaps.length / 2];
-    Arrays.setAll(words, index -> bitmaps[2 * index + bitmap]);
-    return BitSet.valueOf(words);
+  private void setWord(int firm, int word, long value) {
+    getPage(firm)[getWordOffset(firm, word)] = value;
+  }
+
+  private long[] getPage(int firm) {
+    return pages[getPageIndex(firm)];
+  }
+
+  private static int getPageIndex(int firm) {
+    return (firm >>> GROUP_SHIFT) / GROUPS_PER_PAGE;
+  }
+
+  private static int getGroupOffset(int firm) {
+    int group = (firm >>> GROUP_SHIFT) - getPageIndex(firm) * GROUPS_PER_PAGE;
+    return PADDING_WORDS + group * GROUP_WORDS;
+  }
+
+  private static int getLineOffset(int firm) {
+    return getGroupOffset(firm) + (firm & (FIRMS_PER_GROUP - 1)) * LINE_WORDS;
+  }
+
+  private static int getWordOffset(int firm, int word) {
+    if (word < LINE_WORDS) {
+      return getLineOffset(firm) + word;
+    }
+    int otherWords = (firm & (FIRMS_PER_GROUP - 1)) * (WORD_COUNT - LINE_WORDS);
+    return getGroupOffset(firm) + FIRMS_PER_GROUP * LINE_WORDS + otherWords + word - LINE_WORDS;
+  }
+
+  private void setLimitedBit(int firm, boolean limited) {
+    createPage(firm);
+    long bits = limitedBits[firm >>> 6];
+    limitedBits[firm >>> 6] = limited ? bits | (1L << firm) : bits & ~(1L << firm);
   }
 
   private void createPage(int firm) {
-    int index = firm >>> PAGE_SHIFT;
+    int index = getPageIndex(firm);
     if (index >= pages.length) {
       int oldLength = pages.length;
       pages = Arrays.copyOf(pages, index + 1);
       Arrays.fill(pages, oldLength, pages.length, NO_PAGE);
-      bitmaps = Arrays.copyOf(bitmaps, getBitmapIndex(pages.length << PAGE_SHIFT, 0));
+      int firmLimit = pages.length * GROUPS_PER_PAGE * FIRMS_PER_GROUP;
+      limitedBits = Arrays.copyOf(limitedBits, Math.ceilDiv(firmLimit, Long.SIZE));
     }
-    if (pages[index].length == 0) {
-      pages[index] = new long[PAGE_WORDS];
-      pageCount++;
+    if (getLineOffset(firm) >= pages[index].length) {
+      int groupCount =
+          firm < GROUPS_PER_SMALL_PAGE * FIRMS_PER_GROUP ? GROUPS_PER_SMALL_PAGE : GROUPS_PER_PAGE;
+      int wordCount = PADDING_WORDS + groupCount * GROUP_WORDS;
+      pageWordCount += wordCount - pages[index].length;
+      pages[index] = Arrays.copyOf(pages[index], wordCount);
     }
   }
 }

@@ -105,14 +105,20 @@ final class Reservations {
     return true;
   }
 
-  /** Grants the reported orders of {@code grantedFirms}, drops the others, and ages the grants. */
-  void applyCount(FirmSet grantedFirms) {
+  /**
+   * Grants the reported orders of {@code grantedFirms}, and ages the grants. The other reported
+   * orders are dropped, except those of {@code exactFirms}, for which the ledger is asked again.
+   */
+  void applyCount(FirmSet grantedFirms, BitSet exactFirms) {
     for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
       Reservation reservation = byFirm.get(firm);
       if (reservation.stage == Stage.REPORTED && grantedFirms.contains(firm)) {
         reservation.stage = Stage.GRANTED;
-      } else if (reservation.stage == Stage.REPORTED || --reservation.remainingCounts <= 0) {
+      } else if (--reservation.remainingCounts <= 0
+          || (reservation.stage == Stage.REPORTED && !exactFirms.get(firm))) {
         removeReservation(firm);
+      } else if (reservation.stage == Stage.REPORTED) {
+        reservation.stage = Stage.REFUSED;
       }
     }
   }

@@ -1,10 +1,9 @@
 package com.rivanne.matching.credit;
 
+import com.rivanne.settlement.ShardEpochs;
 import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
 import static com.rivanne.cluster.credit.ExposureRows.GROSS;
 import static com.rivanne.cluster.credit.ExposureRows.NET;
-import static com.rivanne.matching.credit.ExposureTable.CEILING;
-import static com.rivanne.matching.credit.ExposureTable.REPORTED;
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
 import com.rivanne.cluster.control.CreditLimits;
@@ -37,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  * over all shards is therefore at most the limit plus their caps, whatever counts are late, lost or
  * repeated.
  *
+ * <p>That proof uses only the reported amounts, so it also holds if a report omits a change. A
+ * report omits those within the firm's {@linkplain CreditLimits#getShardTolerance tolerance}, unless
+ * the firm has a total or a reservation, or the count asks for its exact exposures. A firm far from
+ * its limits thus costs most counts nothing.
+ *
  * <p>A count that does not name the latest report confirms nothing. The shard then reports in full,
  * which makes the ledger start again. That covers a new leader of the ledger, the close of a day,
  * and a log that a recovery or a restore has shortened.
@@ -46,8 +50,8 @@ public final class ShardCredit {
   private static final long NO_CAP = 2 * SATURATED;
   private static final int PRELOADED_FIRM_COUNT = 64;
 
-  private final ExposureTable table = new ExposureTable();
-  private final TradedValues tradedValues = new TradedValues(table);
+  private final ExposureTable table;
+  private final TradedValues tradedValues;
   private final VenueTotals totals = new VenueTotals();
   private final Reservations reservations = new Reservations();
   private final ExposureRows changeRows = new ExposureRows();
@@ -62,6 +66,11 @@ public final class ShardCredit {
   private @Nullable ExposureReport report;
   private boolean capsRenewed;
   private long renewalCount;
+
+  public ShardCredit(ShardEpochs epochs) {
+    tradedValues = new TradedValues(epochs);
+    table = new ExposureTable(tradedValues);
+  }
 
   public ExposureTable getTable() {
     return table;
@@ -89,7 +98,6 @@ public final class ShardCredit {
    * Reads what the first {@code count} of {@code requests} will probably use into the CPU cache.
    */
   public void preloadRequests(OrderRequest[] requests, int count) {
-    tradedValues.preloadSpace(count);
     table.preloadRecords(requests, count);
   }
 
@@ -143,7 +151,6 @@ public final class ShardCredit {
     liftedFirms.andNot(limitedFirms);
     orders.removeOrders(liftedFirms);
     for (int firm : liftedFirms.stream().toArray()) {
-      tradedValues.takeFromTable(firm);
       table.setLimited(firm, false);
       reservations.removeReservation(firm);
     }
@@ -154,10 +161,7 @@ public final class ShardCredit {
     changedFirms.and(limitedFirms);
     BitSet addedFirms = (BitSet) changedFirms.clone();
     addedFirms.andNot(table.listLimitedFirms());
-    for (int firm : addedFirms.stream().toArray()) {
-      table.setLimited(firm, true);
-      tradedValues.moveToTable(firm);
-    }
+    addedFirms.stream().forEach(firm -> table.setLimited(firm, true));
     orders.addOrders(addedFirms);
     unreportedFirms.or(addedFirms);
     changedFirms.stream().forEach(firm -> setCaps(firm, addedFirms.get(firm)));
@@ -184,7 +188,6 @@ public final class ShardCredit {
         previous != null
             && !count.receipts().isEmpty()
             && count.receipts().getFirst().reportDigest() == previous.digest();
-    tradedValues.addPendingFills();
     BitSet firms = table.takeChangedFirms();
     if (confirmed) {
       adoptTotals(count, previous != null && previous.full(), firms);
@@ -193,9 +196,12 @@ public final class ShardCredit {
     if (!renewsCaps || !capsRenewed) {
       firms.or(table.listLimitedFirms());
     }
+    BitSet exactFirms = toBitSet(count.exactFirms());
+    exactFirms.and(table.listLimitedFirms());
+    firms.or(exactFirms);
     firms.or(reservations.getFirms());
     reservations.applyCount(
-        renewsCaps ? count.receipts().getFirst().grantedFirms() : FirmSet.EMPTY);
+        renewsCaps ? count.receipts().getFirst().grantedFirms() : FirmSet.EMPTY, exactFirms);
     unconfirmedFirms.clear();
     for (int firm = firms.nextSetBit(0); firm >= 0; ) {
       int endFirm = table.preloadRecords(firms, firm, PRELOADED_FIRM_COUNT);
@@ -212,7 +218,6 @@ public final class ShardCredit {
 
   /** Returns an encoder of the current state that any thread may run. */
   public Consumer<ByteWriter> captureState() {
-    tradedValues.addPendingFills();
     ByteWriter state = new ByteWriter();
     limits.writeTo(state);
     state.writeBoolean(limitsReported);
@@ -275,16 +280,14 @@ public final class ShardCredit {
    */
   private boolean admitsAfterUpdate(int firm, int side, long value) {
     tradedValues.addPendingFills();
+    table.copyTradedValues(firm);
     if (!table.admitsIncrease(firm, side, value)
         && capsRenewed
         && !unconfirmedFirms.get(firm)
         && totals.findTotal(firm) == null) {
-      long[] page = table.getPage(firm);
-      int offset = ExposureTable.getOffset(firm);
       for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
-        long ceiling =
-            page[offset + REPORTED + exposure] + page[offset + ExposureTable.getCapWord(exposure)];
-        page[offset + CEILING + exposure] = limitCeiling(firm, exposure, null, ceiling);
+        long ceiling = table.getReported(firm, exposure) + table.getCap(firm, exposure);
+        table.setCeiling(firm, exposure, limitCeiling(firm, exposure, null, ceiling));
       }
     }
     return table.admitsIncrease(firm, side, value);
@@ -319,45 +322,45 @@ public final class ShardCredit {
 
   /** A changed limit lowers the ceilings at once, and raises them with the next count. */
   private void setCaps(int firm, boolean added) {
-    long[] page = table.getPage(firm);
-    int offset = ExposureTable.getOffset(firm);
+    long tolerance = SATURATED;
     for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
       long limit = getLimit(firm, exposure);
       long cap = limit == 0 ? NO_CAP : limits.getShardCap(firm, limit);
       long ceiling =
           Math.min(table.getExposure(firm, exposure) + cap, findLocalLimit(firm, exposure));
-      int ceilingWord = offset + CEILING + exposure;
-      page[ceilingWord] = added || limit == 0 ? ceiling : Math.min(ceiling, page[ceilingWord]);
-      page[offset + ExposureTable.getCapWord(exposure)] = cap;
+      table.setCeiling(firm, exposure, added || limit == 0 ? ceiling : Math.min(ceiling, table.getCeiling(firm, exposure)));
+      table.setCap(firm, exposure, cap);
+      tolerance = limit == 0 ? tolerance : Math.min(tolerance, limits.getShardTolerance(firm, limit));
     }
+    table.setTolerance(firm, tolerance);
     unconfirmedFirms.set(firm);
     table.markChanged(firm);
   }
 
   /** Sets the ceilings of {@code firm}, and adds its rows to the next report. */
   private void updateFirm(int firm, boolean confirmed, boolean renewsCap) {
-    long[] page = table.getPage(firm);
-    int offset = ExposureTable.getOffset(firm);
     Reservation reservation = reservations.findReservation(firm);
     Total total = totals.findTotal(firm);
+    table.copyTradedValues(firm);
+    table.selectStep(firm, /* exact= */ total != null || reservation != null);
     long changedBits = 0;
     long unconfirmedBits = renewsCap ? 0 : 1;
     for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
-      long previous = page[offset + REPORTED + exposure];
+      long previous = table.getReported(firm, exposure);
       long counted = previous;
       long next = table.getExposure(firm, exposure);
       if (reservation != null) {
         counted = reservation.raiseToGrant(exposure, counted);
         next = reservation.isUnused() ? reservation.raiseToGrant(exposure, next) : next;
       }
-      long cap = page[offset + ExposureTable.getCapWord(exposure)];
+      long cap = table.getCap(firm, exposure);
       long ceiling =
-          Math.min(next + cap, renewsCap ? counted + cap : page[offset + CEILING + exposure]);
+          Math.min(next + cap, renewsCap ? counted + cap : table.getCeiling(firm, exposure));
       if (total != null && confirmed) {
         total.setOwnPart(exposure, counted);
       }
-      page[offset + CEILING + exposure] = limitCeiling(firm, exposure, total, ceiling);
-      page[offset + REPORTED + exposure] = next;
+      table.setCeiling(firm, exposure, limitCeiling(firm, exposure, total, ceiling));
+      table.setReported(firm, exposure, next);
       row[exposure] = confirmed ? next - previous : next;
       changedBits |= row[exposure];
       unconfirmedBits |= next - counted;

@@ -1,95 +1,65 @@
 package com.rivanne.matching.credit;
 
-import static com.rivanne.cluster.credit.ExposureRows.GROSS;
-import static com.rivanne.cluster.credit.ExposureRows.NET;
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.settlement.FillSlice;
+import com.rivanne.settlement.ShardEpochs;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 
 /**
- * Records what each firm has bought and sold on one shard on the open day: in the {@link
- * ExposureTable} while the firm has a limit, and otherwise here, so that a limit that is set later
- * covers it. Not thread-safe.
+ * Sums what each firm has bought and sold on one shard on the open day, also without a limit, so
+ * that a limit that is set later covers it. Not thread-safe.
  *
- * <p>Fills are added in large groups, whose cache misses overlap and repeat. Until then the {@link
- * ExposureTable} overstates net exposures, so whatever needs an exact one must call {@link
- * #addPendingFills}. The time of those calls differs between replicas, and must affect no result.
+ * <p>A fill costs the order path nothing here. The fills are read later from the {@link
+ * ShardEpochs}, in large groups whose cache misses overlap and repeat, so whatever needs an exact
+ * sum must call {@link #addPendingFills}. The time of those calls differs between replicas, and
+ * must affect no result.
  */
 public final class TradedValues {
-  private static final int MAX_PENDING_WORDS = 2 * 16_384;
-  private static final int WORDS_PER_CACHE_LINE = 8;
+  /** The step shift of a firm whose changes are never noted. */
+  static final int NO_STEPS = Long.SIZE - 1;
 
-  private final ExposureTable table;
-  // For each fill, the buyer above the seller, and then the value.
-  private long[] pendingFills = new long[16];
-  private int pendingWordCount;
+  // Bounds the time of one call while settlement trails.
+  private static final int MAX_PENDING_FILL_COUNT = 32_768;
+  private static final int CACHE_LINE_BYTES = 64;
+  // From this ratio on, a sequential read of all sums takes less time than the fills' misses.
+  private static final int MAX_PRELOADED_SUMS_PER_FILL = 32;
+
+  private final ShardEpochs epochs;
+  private final FillSlice fills = new FillSlice();
+  private final BitSet changedFirms = new BitSet();
+  // The shard's fills after this many are pending.
+  private long readFillCount;
   // At twice the firm plus the side's code. A sum that reaches SATURATED stays there.
   private long[] sums = {};
+  // By firm. The firms beyond it have NO_STEPS.
+  private byte[] stepShifts = {};
 
   // Only written, so that the compiler cannot remove the loads.
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  TradedValues(ExposureTable table) {
-    this.table = table;
+  TradedValues(ShardEpochs epochs) {
+    this.epochs = epochs;
+    readFillCount = epochs.getFillCount();
+    epochs.setSealListener(this::addFillsBeforeSeal);
   }
 
-  public void addFill(int buyFirm, int sellFirm, long value) {
-    pendingFills[pendingWordCount] = ((long) buyFirm << Integer.SIZE) | sellFirm;
-    pendingFills[pendingWordCount + 1] = value;
-    pendingWordCount += 2;
-    if (pendingWordCount == pendingFills.length) {
-      if (pendingWordCount < MAX_PENDING_WORDS) {
-        pendingFills = Arrays.copyOf(pendingFills, 2 * pendingWordCount);
-      } else {
-        addPendingFills();
-      }
-    }
-  }
-
-  /** Reads the space of the next {@code fillCount} fills into the CPU cache. */
-  void preloadSpace(int fillCount) {
-    preloadWords(
-        pendingFills, pendingWordCount, pendingWordCount + 2 * fillCount + WORDS_PER_CACHE_LINE);
-  }
-
-  /** Takes back what {@code firm} has traded on {@code side} in one fill. */
-  public void subtractValue(int firm, int side, long value) {
-    addPendingFills();
-    table.changeCommittedValue(firm, side, -value);
-    addValue(firm, side, -value);
-  }
-
-  /** Moves the values of {@code firm} to its new record. No fill may be pending. */
-  void moveToTable(int firm) {
-    for (int side = 0; side < 2 && 2 * firm < sums.length; side++) {
-      table.changeCommittedValue(firm, side, sums[2 * firm + side]);
-      table.changeTradedValue(firm, side, sums[2 * firm + side]);
-      sums[2 * firm + side] = 0;
-    }
-  }
-
-  /** Takes the values of {@code firm} from its record, which must have no open order left. */
-  void takeFromTable(int firm) {
-    long gross = table.getExposure(firm, GROSS);
-    for (int side = 0; side < 2; side++) {
-      addToSum(2 * firm + side, (gross + table.getExposure(firm, NET + side)) / 2);
-    }
-  }
-
-  void clearValues() {
-    pendingWordCount = 0;
-    sums = new long[0];
+  /** Call right after the epoch has got the reversal of a fill, which is no trade. */
+  public void skipLastFill() {
+    addFills(epochs.getFillCount() - 1);
+    readFillCount++;
   }
 
   public long estimateHeapBytes() {
-    return ((long) sums.length + pendingFills.length) * Long.BYTES;
+    return (long) sums.length * Long.BYTES + stepShifts.length;
   }
 
-  /** Returns an encoder of the current state that any thread may run. */
+  /** Returns an encoder of the sums that any thread may run. */
   public Consumer<ByteWriter> captureState() {
     addPendingFills();
     long[] captured = sums.clone();
@@ -109,47 +79,96 @@ public final class TradedValues {
   public void restoreState(ByteReader reader) {
     for (int index = 0; reader.hasRemaining(); ) {
       index += reader.readVarInt();
-      addToSum(index, reader.readVarLong());
+      addValue(index / 2, index % 2, reader.readVarLong());
     }
+  }
+
+  long getValue(int firm, int side) {
+    return 2 * firm < sums.length ? sums[2 * firm + side] : 0;
+  }
+
+  void addValue(int firm, int side, long value) {
+    int index = 2 * firm + side;
+    if (index >= sums.length) {
+      sums = Arrays.copyOf(sums, (index + index / 8 + 2) & ~1);
+    }
+    long previous = sums[index];
+    if (previous < SATURATED) {
+      long next = Math.min(SATURATED, previous + value);
+      sums[index] = next;
+      if (firm < stepShifts.length && ((previous ^ next) >>> stepShifts[firm]) != 0) {
+        changedFirms.set(firm);
+      }
+    }
+  }
+
+  /**
+   * From now on, notes {@code firm} whenever a sum of it passes a multiple of {@code 1 << shift}.
+   * No fill may be pending.
+   */
+  void setStepShift(int firm, int shift) {
+    if (firm >= stepShifts.length) {
+      int oldLength = stepShifts.length;
+      stepShifts = Arrays.copyOf(stepShifts, firm + firm / 8 + 1);
+      Arrays.fill(stepShifts, oldLength, stepShifts.length, (byte) NO_STEPS);
+    }
+    stepShifts[firm] = (byte) shift;
+  }
+
+  /** Adds the pending fills, and moves the firms that were noted to {@code target}. */
+  void takeChangedFirms(BitSet target) {
+    addPendingFills();
+    target.or(changedFirms);
+    changedFirms.clear();
+  }
+
+  void clearSteps() {
+    stepShifts = new byte[0];
+    changedFirms.clear();
+  }
+
+  void clearValues() {
+    readFillCount = epochs.getFillCount();
+    sums = new long[0];
   }
 
   void addPendingFills() {
-    // A sequential read of all sums takes less time than the random misses of this many fills.
-    if (pendingWordCount >= sums.length / WORDS_PER_CACHE_LINE) {
-      preloadWords(sums, 0, sums.length);
-    }
-    for (int word = 0; word < pendingWordCount; word += 2) {
-      long firms = pendingFills[word];
-      addValue((int) (firms >>> Integer.SIZE), 0, pendingFills[word + 1]);
-      addValue((int) firms, 1, pendingFills[word + 1]);
-    }
-    pendingWordCount = 0;
+    addFills(epochs.getFillCount());
   }
 
-  private void preloadWords(long[] words, int startIndex, int endIndex) {
+  private void addFillsBeforeSeal(long discardedFillCount) {
+    if (readFillCount < discardedFillCount
+        || epochs.getFillCount() - readFillCount > MAX_PENDING_FILL_COUNT) {
+      addPendingFills();
+    }
+  }
+
+  private void addFills(long endFillCount) {
+    if (MAX_PRELOADED_SUMS_PER_FILL * (endFillCount - readFillCount) > sums.length) {
+      preloadArrays();
+    }
+    for (; readFillCount < endFillCount; readFillCount += fills.getFillCount()) {
+      epochs.loadFills(readFillCount, endFillCount, fills);
+      addSlice();
+    }
+  }
+
+  private void preloadArrays() {
     long sum = 0;
-    for (int index = startIndex;
-        index < Math.min(endIndex, words.length);
-        index += WORDS_PER_CACHE_LINE) {
-      sum += words[index];
+    for (int index = 0; index < sums.length; index += CACHE_LINE_BYTES / Long.BYTES) {
+      sum += sums[index];
+    }
+    for (int index = 0; index < stepShifts.length; index += CACHE_LINE_BYTES) {
+      sum += stepShifts[index];
     }
     loadSink = sum;
   }
 
-  private void addValue(int firm, int side, long value) {
-    if (table.isLimited(firm)) {
-      table.changeTradedValue(firm, side, value);
-    } else {
-      addToSum(2 * firm + side, value);
-    }
-  }
-
-  private void addToSum(int index, long value) {
-    if (index >= sums.length) {
-      sums = Arrays.copyOf(sums, (index + index / 8 + 2) & ~1);
-    }
-    if (sums[index] < SATURATED) {
-      sums[index] = Math.min(SATURATED, sums[index] + value);
+  private void addSlice() {
+    for (int index = 0; index < fills.getFillCount(); index++) {
+      long value = fills.getValue(index);
+      addValue(fills.getBuyFirm(index), 0, value);
+      addValue(fills.getSellFirm(index), 1, value);
     }
   }
 }

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class CreditCollector {
   // How long a read waits for a count that started after it.
   private static final long READ_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(600);
+  // Covers the shards' tolerances, and what a firm usually adds in one count.
+  private static final int PERCENT_MARGIN = 10;
 
   private final EventLoop loop;
   private final SettlementLinks links;
@@ -56,7 +58,7 @@ final class CreditCollector {
     } else if (counter == null || counter.isBroken()) {
       counter = new CreditCounter(links.getShardCount(), ++countId);
     } else if (counter.hasAllReports()) {
-      counter.startNextCount();
+      counter.startNextCount(listReadFirms(counter));
       countId = counter.getCount().id();
     } else {
       repeatCount++;
@@ -86,6 +88,18 @@ final class CreditCollector {
         read ->
             read.callback().accept(CreditResponse.createRefusal(read.request(), "not the leader")));
     reads.clear();
+  }
+
+  /** Returns the firms that the answers of the waiting reads are likely to have. */
+  private FirmSet listReadFirms(CreditCounter source) {
+    FirmSet firms = FirmSet.EMPTY;
+    for (PendingRead read : reads) {
+      CreditRequest request = read.request();
+      List<CreditResponse.Row> rows =
+          listRows(source, request, Math.max(0, request.minPercent() - PERCENT_MARGIN));
+      firms = firms.union(FirmSet.of(rows.stream().mapToInt(CreditResponse.Row::firm).toArray()));
+    }
+    return firms;
   }
 
   /** Asks the replicas in turn, because the shard's leader may not reach this node. */
@@ -133,20 +147,21 @@ final class CreditCollector {
       return CreditResponse.createRefusal(
           request, "the count of exposures waits for shards " + source.listMissingShards());
     }
-    FirmSet limitedFirms = source.listLimitedFirms();
-    List<CreditResponse.Row> rows =
-        request
-            .firms()
-            .limitTo(ClusterConfig.MAX_FIRM_COUNT)
-            .streamFirms()
-            .filter(firm -> firm >= request.firstFirm() && limitedFirms.contains(firm))
-            .mapToObj(firm -> new CreditResponse.Row(firm, source.describeFirm(firm)))
-            .filter(
-                row ->
-                    request.minPercent() == 0
-                        || row.exposure().getUsedPercent() > request.minPercent())
-            .limit(CreditResponse.MAX_ROW_COUNT)
-            .toList();
+    List<CreditResponse.Row> rows = listRows(source, request, request.minPercent());
     return new CreditResponse(request.requestId(), "", source.listMissingShards(), rows);
+  }
+
+  private static List<CreditResponse.Row> listRows(
+      CreditCounter source, CreditRequest request, int minPercent) {
+    FirmSet limitedFirms = source.listLimitedFirms();
+    return request
+        .firms()
+        .limitTo(ClusterConfig.MAX_FIRM_COUNT)
+        .streamFirms()
+        .filter(firm -> firm >= request.firstFirm() && limitedFirms.contains(firm))
+        .mapToObj(firm -> new CreditResponse.Row(firm, source.describeFirm(firm)))
+        .filter(row -> minPercent == 0 || row.exposure().getUsedPercent() > minPercent)
+        .limit(CreditResponse.MAX_ROW_COUNT)
+        .toList();
   }
 }
