@@ -1,6 +1,5 @@
 package com.rivanne.matching;
 
-import com.rivanne.settlement.ShardEpochs;
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
 import com.rivanne.cluster.control.CreditLimits;
@@ -17,6 +16,7 @@ import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import com.rivanne.settlement.ShardEpochs;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.TreeMap;
@@ -126,7 +126,10 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
     }
   }
 
-  /** Takes a busted fill of the open day out of both firms' exposures. Call right after the epoch has got its reversal. */
+  /**
+   * Takes a busted fill of the open day out of both firms' exposures. Call right after the epoch
+   * has got its reversal.
+   */
   void reverseFill(BustedFill fill) {
     tradedValues.skipLastFill();
     if (fill.epoch() > upgradeEpoch) {

@@ -1,6 +1,5 @@
 package com.rivanne.matching;
 
-import java.util.stream.IntStream;
 import static com.rivanne.cluster.control.ShardCommand.SetCreditLimits.UNCHANGED;
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createCancel;
@@ -28,6 +27,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.TimeInForce;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CreditLimitTest {

@@ -116,7 +116,12 @@ public final class CreditCounter {
     }
     count =
         publisher.createCount(
-            count.id() + 1, receipts, distinctLimits, changedFirms, requestingFirms, exactFirms.union(FirmSet.of(undecidedFirms.stream().toArray())));
+            count.id() + 1,
+            receipts,
+            distinctLimits,
+            changedFirms,
+            requestingFirms,
+            exactFirms.union(FirmSet.of(undecidedFirms.stream().toArray())));
     undecidedFirms.clear();
     changedFirms.clear();
     // The shards' next reports have the grants that they keep.

@@ -1,6 +1,5 @@
 package com.rivanne.settlement;
 
-import java.util.function.LongConsumer;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.codec.ByteReader;
@@ -20,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +90,8 @@ public final class ShardEpochs {
   }
 
   /**
-   * Sets what runs at the start of each {@link #sealEpochs}. It gets the number of the shard's first
-   * fills that {@link #loadFills} cannot read afterwards.
+   * Sets what runs at the start of each {@link #sealEpochs}. It gets the number of the shard's
+   * first fills that {@link #loadFills} cannot read afterwards.
    */
   public void setSealListener(LongConsumer listener) {
     sealListener = listener;
@@ -113,7 +113,8 @@ public final class ShardEpochs {
       epochStart -= fillCount;
     }
     int firstFill = (int) (position - epochStart);
-    target.wrapWords(words, firstFill, (int) Math.min(endPosition - position, fillCount - firstFill));
+    target.wrapWords(
+        words, firstFill, (int) Math.min(endPosition - position, fillCount - firstFill));
   }
 
   /** Returns the summed digests of all fills since the shard was created. */

@@ -1,9 +1,9 @@
 package com.rivanne.settlement;
 
-import com.rivanne.cluster.ClusterConfig;
 import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
 import static com.rivanne.cluster.credit.ExposureRows.GROSS;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.CreditCount.Receipt;

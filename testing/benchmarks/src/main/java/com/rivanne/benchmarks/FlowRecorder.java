@@ -1,12 +1,12 @@
 package com.rivanne.benchmarks;
 
-import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.CreditCount.Receipt;
 import com.rivanne.cluster.credit.ExposureReport;
+import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.ReportSink;
@@ -149,7 +149,7 @@ final class FlowRecorder implements AutoCloseable {
     if (sealedEpoch == 1) {
       long limit = CreditLimits.MAX_LIMIT;
       return ShardEntries.encodeCommand(
-shards.getState(shard).getCommands().getControls().revision(),
+          shards.getState(shard).getCommands().getControls().revision(),
           new SetCreditLimits(ClusterConfig.ALL_FIRMS, limit, limit, 0, Venue.FULL_SHARD_COUNT));
     }
     ExposureReport report = shards.getState(shard).getCredit().getReport();

@@ -66,8 +66,8 @@ public record CreditLimits(
   }
 
   /**
-   * Returns by how much an exposure on one shard may differ from what that shard has reported, for a
-   * firm that is far from {@code limit}. With a cap above a third of the limit, no firm is.
+   * Returns by how much an exposure on one shard may differ from what that shard has reported, for
+   * a firm that is far from {@code limit}. With a cap above a third of the limit, no firm is.
    */
   public long getShardTolerance(int firm, long limit) {
     long cap = getShardCap(firm, limit);

@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CreditCount(
-    long id, List<Receipt> receipts, boolean complete, byte[] totals, FirmSet withdrawnFirms, FirmSet exactFirms) {
+    long id,
+    List<Receipt> receipts,
+    boolean complete,
+    byte[] totals,
+    FirmSet withdrawnFirms,
+    FirmSet exactFirms) {
   /**
    * What concerns only one shard.
    *
@@ -75,6 +80,7 @@ public record CreditCount(
   public CreditCount selectShard(int shard) {
     return receipts.isEmpty()
         ? this
-        : new CreditCount(id, List.of(receipts.get(shard)), complete, totals, withdrawnFirms, exactFirms);
+        : new CreditCount(
+            id, List.of(receipts.get(shard)), complete, totals, withdrawnFirms, exactFirms);
   }
 }

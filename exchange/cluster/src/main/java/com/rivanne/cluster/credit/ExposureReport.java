@@ -6,7 +6,9 @@ import com.rivanne.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's answer to a {@link CreditCount}: its limited firms' exposures at that entry of its log. A firm that the count gives no reason to be exact may keep its earlier exposures, within its tolerance.
+ * A shard's answer to a {@link CreditCount}: its limited firms' exposures at that entry of its log.
+ * A firm that the count gives no reason to be exact may keep its earlier exposures, within its
+ * tolerance.
  *
  * @param digest identifies this report and all before it; never 0
  * @param full whether {@code changes} start from zero, and not from the previous report

@@ -118,7 +118,8 @@ public final class ExposureTable {
     long gross = page[offset + COMMITTED] + page[offset + COMMITTED + 1];
     long net = page[offset + COMMITTED + side] - page[offset + TRADED + (side ^ 1)];
     return value
-        <= Math.min(page[offset + CEILING + GROSS] - gross, page[offset + CEILING + NET + side] - net);
+        <= Math.min(
+            page[offset + CEILING + GROSS] - gross, page[offset + CEILING + NET + side] - net);
   }
 
   /** No fill may be pending. */

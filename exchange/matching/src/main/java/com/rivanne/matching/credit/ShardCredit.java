@@ -1,6 +1,5 @@
 package com.rivanne.matching.credit;
 
-import com.rivanne.settlement.ShardEpochs;
 import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
 import static com.rivanne.cluster.credit.ExposureRows.GROSS;
 import static com.rivanne.cluster.credit.ExposureRows.NET;
@@ -19,6 +18,7 @@ import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import com.rivanne.settlement.ShardEpochs;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  * repeated.
  *
  * <p>That proof uses only the reported amounts, so it also holds if a report omits a change. A
- * report omits those within the firm's {@linkplain CreditLimits#getShardTolerance tolerance}, unless
- * the firm has a total or a reservation, or the count asks for its exact exposures. A firm far from
- * its limits thus costs most counts nothing.
+ * report omits those within the firm's {@linkplain CreditLimits#getShardTolerance tolerance},
+ * unless the firm has a total or a reservation, or the count asks for its exact exposures. A firm
+ * far from its limits thus costs most counts nothing.
  *
  * <p>A count that does not name the latest report confirms nothing. The shard then reports in full,
  * which makes the ledger start again. That covers a new leader of the ledger, the close of a day,
@@ -328,9 +328,13 @@ public final class ShardCredit {
       long cap = limit == 0 ? NO_CAP : limits.getShardCap(firm, limit);
       long ceiling =
           Math.min(table.getExposure(firm, exposure) + cap, findLocalLimit(firm, exposure));
-      table.setCeiling(firm, exposure, added || limit == 0 ? ceiling : Math.min(ceiling, table.getCeiling(firm, exposure)));
+      table.setCeiling(
+          firm,
+          exposure,
+          added || limit == 0 ? ceiling : Math.min(ceiling, table.getCeiling(firm, exposure)));
       table.setCap(firm, exposure, cap);
-      tolerance = limit == 0 ? tolerance : Math.min(tolerance, limits.getShardTolerance(firm, limit));
+      tolerance =
+          limit == 0 ? tolerance : Math.min(tolerance, limits.getShardTolerance(firm, limit));
     }
     table.setTolerance(firm, tolerance);
     unconfirmedFirms.set(firm);
