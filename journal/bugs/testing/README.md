@@ -4,3 +4,4 @@
 - [The progress checks covered one new order](progress-of-pending-requests.md)
 - [`RecoveryDuringMoveTest` read the status during a handover](status-during-a-handover.md)
 - [Two stalls and one exit remain unexplained](unexplained-stalls-and-exit.md)
+- [A subscriber seemed to miss a fill in `CreditFaultTest`](credit-fault-test-missed-a-fill.md)

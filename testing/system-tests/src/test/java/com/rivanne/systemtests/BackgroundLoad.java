@@ -25,23 +25,28 @@ final class BackgroundLoad {
           flow.retries = { in_flight_share = 0.02, any_age_share = 0.02 }
           phases = [{ name = "burst", duration_s = 600 }]
           """);
-  private static final LoadOptions OPTIONS =
-      new LoadOptions(
-          /* seed= */ 1,
-          /* connectionCount= */ 8,
-          Duration.ofMillis(10),
-          Polling.TIMEOUT,
-          /* reservedCount= */ 0);
 
   private final CompletableFuture<LoadReport> report;
   private volatile boolean sending;
   private volatile boolean stopRequested;
 
   BackgroundLoad(ClientCredential credential) {
+    this(credential, /* reservedCount= */ 0);
+  }
+
+  /** Leaves the last {@code reservedCount} firms and instruments to the test. */
+  BackgroundLoad(ClientCredential credential, int reservedCount) {
+    var options =
+        new LoadOptions(
+            /* seed= */ 1,
+            /* connectionCount= */ 8,
+            Duration.ofMillis(10),
+            Polling.TIMEOUT,
+            reservedCount);
     LoadRunner runner = new LoadRunner(credential, 1);
     report =
         CompletableFuture.supplyAsync(
-            () -> runner.runWorkload(WORKLOAD, OPTIONS, this::recordProgress, () -> stopRequested),
+            () -> runner.runWorkload(WORKLOAD, options, this::recordProgress, () -> stopRequested),
             Thread::startVirtualThread);
   }
 

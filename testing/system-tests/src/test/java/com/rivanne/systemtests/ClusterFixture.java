@@ -86,6 +86,14 @@ abstract class ClusterFixture {
         .createDeployment(Machine.detectResources());
   }
 
+  /**
+   * Returns how many of the last firms and instruments the load leaves to the test. The checks
+   * expect every fill of the other instruments, so only the load's firms may trade those.
+   */
+  int getReservedCount() {
+    return 0;
+  }
+
   @BeforeAll
   void setUpCluster(@TempDir Path parentDirectory) throws IOException {
     cluster = createCluster(parentDirectory);
@@ -106,7 +114,7 @@ abstract class ClusterFixture {
     client.subscribe(FirmSet.ofRange(1, FIRM_COUNT), topics, ReportCursor.NOW, streamCheck).join();
     firstEpoch = getHighestOpenEpoch(cluster.collectStatus(Polling.TIMEOUT)) + 1;
     durabilityCheck = new DurabilityCheck(client);
-    load = new BackgroundLoad(cluster.readClientCredential());
+    load = new BackgroundLoad(cluster.readClientCredential(), getReservedCount());
     load.waitUntilSending();
   }
 

@@ -16,7 +16,6 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,10 +25,10 @@ class CreditFaultTest extends ClusterFixture {
   private static final BigDecimal PRICE = new BigDecimal("0.01");
   private static final long LIMIT = 6400;
   private static final long DEFAULT_CAP = LIMIT / 16;
-  // A fill does not change the gross exposure of a buy at the lowest price.
   private static final long ORDER_VALUE = 100;
+  private static final int SELLING_FIRM = FIRM_COUNT;
 
-  private int firm = FIRM_COUNT;
+  private int firm = SELLING_FIRM;
   private int orderCount;
 
   @Override
@@ -38,9 +37,15 @@ class CreditFaultTest extends ClusterFixture {
         parentDirectory, createDeployment(3), TemporaryCluster.Links.DIRECT);
   }
 
+  /** Each shard has one reserved instrument. */
+  @Override
+  int getReservedCount() {
+    return SHARD_COUNT;
+  }
+
   @Test
   void shouldHoldTheBoundWhileLeadersAreKilledAndAfterARestart() throws Exception {
-    long bound = addLimitedFirm();
+    long bound = limitNextFirm();
     List<NodeConfig> leaders =
         List.of(
             waitForLeader(ClusterConfig.LEDGER_GROUP_ID, List.of()).findLeader().orElseThrow(),
@@ -62,7 +67,7 @@ class CreditFaultTest extends ClusterFixture {
 
   @Test
   void shouldAcceptOnlyTheCapsAndEveryCancelWhileTheLedgerCannotCount() throws Exception {
-    long bound = addLimitedFirm();
+    long bound = limitNextFirm();
     RivanneClient trader = connectNonRetryingClient(getNodes(Role.GATEWAY));
     List<Request> accepted = new ArrayList<>();
 
@@ -74,17 +79,30 @@ class CreditFaultTest extends ClusterFixture {
       assertThat(accepted.size() * ORDER_VALUE).isPositive().isLessThanOrEqualTo(bound - LIMIT);
       for (Request order : accepted) {
         assertThat(trader.submitRequest(ProbeOrders.createCancel(order)).join().reason())
-            .isIn(Reason.NONE, Reason.ORDER_NOT_LIVE);
+            .isEqualTo(Reason.NONE);
       }
     }
 
-    assertUsage(client.queryCreditUsage(firm).join().orElseThrow().grossExposure().longValue());
+    assertUsage(0);
+  }
+
+  @Test
+  void shouldCountAFilledOrderAtThePriceOfItsFill() throws Exception {
+    limitNextFirm();
+    String symbol = getReservedSymbol(0);
+    Request sell =
+        Request.createLimitOrder(SELLING_FIRM, "sell", symbol, Side.SELL, BigDecimal.TEN, 3);
+    Request buy = Request.createLimitOrder(firm, "buy", symbol, Side.BUY, new BigDecimal(20), 3);
+
+    assertThat(client.submitRequest(sell).join().reason()).isEqualTo(Reason.NONE);
+    assertThat(client.submitRequest(buy).join().reason()).isEqualTo(Reason.NONE);
+
+    assertUsage(30);
   }
 
   /** Returns the bound that the command prints. */
-  private long addLimitedFirm() throws IOException {
-    commands.runInProcess("firm add --timeout 120", ++firm).assertSuccess();
-    client.confirmListing().join();
+  private long limitNextFirm() throws IOException {
+    firm--;
     CsvRow bound =
         commands
             .runInProcess("firm limit --timeout 120 --format csv --max-gross-exposure", LIMIT, firm)
@@ -101,13 +119,17 @@ class CreditFaultTest extends ClusterFixture {
       RivanneClient trader, int countPerShard) {
     List<CompletableFuture<Result>> results = new ArrayList<>();
     IntStream.range(0, countPerShard * SHARD_COUNT)
-        .mapToObj(index -> String.format(Locale.ROOT, "RV%04d", 1 + index % SHARD_COUNT))
+        .mapToObj(index -> getReservedSymbol(index % SHARD_COUNT))
         .map(
             symbol ->
                 Request.createLimitOrder(
                     firm, "c" + ++orderCount, symbol, Side.BUY, PRICE, 100 * ORDER_VALUE))
         .forEach(order -> results.add(trader.submitRequest(order)));
     return results;
+  }
+
+  private String getReservedSymbol(int index) {
+    return client.getReferenceData().getInstruments().reversed().get(index).symbol();
   }
 
   private static long sumAcceptedValue(List<CompletableFuture<Result>> results) {
