@@ -1,15 +1,126 @@
 package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.history.Lookup;
+import com.rivanne.history.RequestIndex;
+import com.rivanne.history.ShardHistory;
+import com.rivanne.protocol.Action;
+import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
+import com.rivanne.settlement.ShardEpochs;
 
-/** Decides whether a logged request is a repeat, is refused, or reaches the matching engine. */
-sealed interface Admission permits RequestAdmission, LegacyRequestAdmission {
+/**
+ * Decides whether a logged request is a repeat, is refused, or reaches the matching engine. This
+ * class has the rules that all cluster versions share. They also replay stored logs, so a new rule
+ * belongs in {@link RequestAdmission}. Owned by the shard's event loop.
+ */
+abstract sealed class Admission permits RequestAdmission, LegacyRequestAdmission {
+  final ShardHistory history;
+  final ShardEpochs epochs;
+  final Markets markets;
+  final StreamTable streams;
+  final MatchingEngine engine;
+  final SessionTable sessions;
+  final TradingDays days;
+  boolean diskFull;
+
+  Admission(ShardComponents shard) {
+    history = shard.history;
+    epochs = shard.epochs;
+    markets = shard.markets;
+    streams = shard.streams;
+    engine = shard.engine;
+    sessions = shard.commands.getSessions();
+    days = shard.days;
+  }
+
   /** Call before the first request of a batch, and again whenever that batch is resumed. */
-  void startBatch(int flags);
+  void startBatch(int flags) {
+    diskFull = (flags & ShardEntries.DISK_FULL) != 0;
+  }
 
   /** Call after {@link #startBatch} and the seal that the batch requires. */
-  default void startRequests() {}
+  void startRequests() {}
 
   /** Gives {@code record} one result, or returns false if the call must be repeated. */
-  boolean applyRequest(RequestRecord record, ResultListener results);
+  abstract boolean applyRequest(RequestRecord record, ResultListener results);
+
+  /** Returns the reason why the shard cannot decide {@code request} without an archived day. */
+  abstract Reason findDayError(OrderRequest request, Lookup lookup);
+
+  /**
+   * Returns whether the rejection of {@code request} belongs in the table of premature requests.
+   */
+  abstract boolean isPremature(OrderRequest request);
+
+  /** Returns whether the history takes precedence over the table of premature requests. */
+  boolean mayRepeatEarlierDay(OrderRequest request, Lookup lookup, Reason dayError) {
+    return days.mayRepeatEarlierDay(request, lookup, dayError);
+  }
+
+  /**
+   * Reports the result that earlier entries imply for {@code request}, or returns false. Changes
+   * nothing.
+   */
+  final boolean reportDecision(OrderRequest request, Lookup lookup, ResultListener results) {
+    Reason dayError = findDayError(request, lookup);
+    int rejectionDay =
+        days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
+    if (rejectionDay != RejectionTable.NOT_REJECTED
+        && !mayRepeatEarlierDay(request, lookup, dayError)) {
+      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
+    } else if (dayError != Reason.NONE) {
+      results.onResult(dayError, OrderIds.NONE, 0);
+    } else if (lookup == Lookup.FOUND
+        && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
+      RequestIndex requests = history.getRequests();
+      results.onResult(
+          requests.getFoundReason(), requests.getFoundOrderId(), requests.getFoundDay());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  final Reason findRefusal(OrderRequest request, boolean mayEnterOrder, boolean inOrder) {
+    if (mayEnterOrder) {
+      if (epochs.isWindowFull()) {
+        return Reason.SETTLEMENT_LAG;
+      }
+      if (diskFull) {
+        return Reason.DISK_FULL;
+      }
+      if (engine.exceedsScanLimit(request)) {
+        return Reason.RATE_LIMITED;
+      }
+    }
+    if (isPremature(request) && !days.getPrematureRequests().hasCapacity(request.getFirm())) {
+      return Reason.RATE_LIMITED;
+    }
+    return inOrder ? Reason.NONE : Reason.OUT_OF_ORDER;
+  }
+
+  final void rejectFutureRequest(OrderRequest request, Lookup lookup, ResultListener results) {
+    int openDay = history.getDays().getOpenDay();
+    if (lookup == Lookup.ABSENT) {
+      history.getRecorder().appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
+    }
+    if (isPremature(request)) {
+      days.getPrematureRequests().addRequest(request, request.getTradingDay(), openDay);
+    }
+    results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, openDay);
+  }
+
+  final void advanceStream(RequestRecord record, boolean inOrder) {
+    if (inOrder) {
+      streams.advanceStream(record);
+    }
+  }
+
+  static boolean isSelfNamingCancel(OrderRequest request) {
+    return request.getAction() == Action.CANCEL
+        && request.getOriginalClientOrderId().equals(request.getClientOrderId());
+  }
 }

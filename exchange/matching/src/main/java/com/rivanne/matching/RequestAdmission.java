@@ -3,29 +3,17 @@ package com.rivanne.matching;
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RequestIndex;
-import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
-import com.rivanne.protocol.Action;
-import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import com.rivanne.settlement.ShardEpochs;
 
 /** The admission of the current cluster version. Owned by the shard's event loop. */
-final class RequestAdmission implements Admission {
-  private final ShardHistory history;
-  private final ShardEpochs epochs;
-  private final Markets markets;
-  private final StreamTable streams;
-  private final MatchingEngine engine;
+final class RequestAdmission extends Admission {
   private final ReferenceAdmission references;
-  private final SessionTable sessions;
-  private final TradingDays days;
   private final TransactTimes transactTimes;
   private final RequestIndex requests;
   private final int shardId;
-  private boolean diskFull;
   // The highest trading day of an ordinary request, or -1 while orders are refused.
   private int maxOrdinaryDay;
   // Whether the shard has archived days, or rejections that its history lacks.
@@ -38,22 +26,16 @@ final class RequestAdmission implements Admission {
   }
 
   RequestAdmission(ShardComponents shard) {
-    history = shard.history;
+    super(shard);
     requests = history.getRequests();
     shardId = history.getShard();
-    epochs = shard.epochs;
-    markets = shard.markets;
-    streams = shard.streams;
-    engine = shard.engine;
     references = new ReferenceAdmission(shard);
-    sessions = shard.commands.getSessions();
-    days = shard.days;
     transactTimes = history.getDays().getTransactTimes();
   }
 
   @Override
-  public void startBatch(int flags) {
-    diskFull = (flags & ShardEntries.DISK_FULL) != 0;
+  void startBatch(int flags) {
+    super.startBatch(flags);
     if (diskFull) {
       engine.getAuctions().postponeUncrosses();
     }
@@ -62,7 +44,7 @@ final class RequestAdmission implements Admission {
   }
 
   @Override
-  public void startRequests() {
+  void startRequests() {
     maxOrdinaryDay = diskFull || epochs.isWindowFull() ? -1 : days.getOpenDay();
     hasRecordsOutsideHistory = days.hasRecordsOutsideHistory() || references.hasRejections();
   }
@@ -97,7 +79,7 @@ final class RequestAdmission implements Admission {
   }
 
   @Override
-  public boolean applyRequest(RequestRecord record, ResultListener results) {
+  boolean applyRequest(RequestRecord record, ResultListener results) {
     OrderRequest request = record.getRequest();
     boolean inOrder = streams.isInOrder(record);
     Reason referenceError = markets.validateReferences(request, shardId);
@@ -160,7 +142,7 @@ final class RequestAdmission implements Admission {
       }
       return Screening.ANSWERED;
     }
-    Reason refusal = findRefusal(request, inOrder);
+    Reason refusal = findRefusal(request, request.mayEnterOrder(), inOrder);
     if (reportDecision(request, lookup, results)) {
       // Behind a request that only an archive can decide, those that require it are refused.
       if (findDayError(request, lookup) == Reason.NONE) {
@@ -197,76 +179,17 @@ final class RequestAdmission implements Admission {
     return ambiguous == Lookup.PENDING ? Screening.PENDING : Screening.PASSED;
   }
 
-  /**
-   * Reports the result that earlier entries imply for {@code request}, or returns false. Changes
-   * nothing.
-   */
-  private boolean reportDecision(OrderRequest request, Lookup lookup, ResultListener results) {
-    Reason archiveError = findDayError(request, lookup);
-    int rejectionDay =
-        days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
-    if (rejectionDay != RejectionTable.NOT_REJECTED
-        && !days.mayRepeatEarlierDay(request, lookup, archiveError)) {
-      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
-    } else if (archiveError != Reason.NONE) {
-      results.onResult(archiveError, OrderIds.NONE, 0);
-    } else if (lookup == Lookup.FOUND
-        && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
-      results.onResult(
-          requests.getFoundReason(), requests.getFoundOrderId(), requests.getFoundDay());
-    } else {
-      return false;
-    }
-    return true;
-  }
-
   /** A rejection is final only if its retry gets it again after an earlier day is archived. */
-  private Reason findDayError(OrderRequest request, Lookup lookup) {
+  @Override
+  Reason findDayError(OrderRequest request, Lookup lookup) {
     Reason archiveError = days.checkArchivedDays(request, lookup);
     return archiveError == Reason.NONE && days.isRejectionUnrecordable(request, lookup)
         ? Reason.TRADING_DAY_REQUIRED
         : archiveError;
   }
 
-  private void advanceStream(RequestRecord record, boolean inOrder) {
-    if (inOrder) {
-      streams.advanceStream(record);
-    }
-  }
-
-  private void rejectFutureRequest(OrderRequest request, Lookup lookup, ResultListener results) {
-    int openDay = history.getDays().getOpenDay();
-    if (lookup == Lookup.ABSENT) {
-      history.getRecorder().appendRejected(request, Reason.TRADING_DAY_NOT_OPEN);
-    }
-    days.getPrematureRequests().addRequest(request, request.getTradingDay(), openDay);
-    results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, openDay);
-  }
-
-  private boolean isPremature(OrderRequest request) {
+  @Override
+  boolean isPremature(OrderRequest request) {
     return days.isFuture(request.getTradingDay()) && !request.isDatedByTransactTime();
-  }
-
-  private boolean isSelfNamingCancel(OrderRequest request) {
-    return request.getAction() == Action.CANCEL
-        && request.getOriginalClientOrderId().equals(request.getClientOrderId());
-  }
-
-  private Reason findRefusal(OrderRequest request, boolean inOrder) {
-    if (request.mayEnterOrder()) {
-      if (epochs.isWindowFull()) {
-        return Reason.SETTLEMENT_LAG;
-      }
-      if (diskFull) {
-        return Reason.DISK_FULL;
-      }
-      if (engine.exceedsScanLimit(request)) {
-        return Reason.RATE_LIMITED;
-      }
-    }
-    if (isPremature(request) && !days.getPrematureRequests().hasCapacity(request.getFirm())) {
-      return Reason.RATE_LIMITED;
-    }
-    return inOrder ? Reason.NONE : Reason.OUT_OF_ORDER;
   }
 }
