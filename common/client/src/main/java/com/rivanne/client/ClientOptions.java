@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The retry policy, limits and timeouts of a client.
  *
- * @param retryRefusals whether the client retries non-final results itself, in send order. Off by
- *     default, because a cancel then waits behind every refused request for its shard. The latest
- *     request for a shard is retried after {@code CREDIT_PENDING} in any case.
+ * @param retryRefusals whether the client retries non-final results itself, in send order, so that
+ *     the caller needs no retry loop. Off by default, because a cancel then waits behind every
+ *     refused request for its shard. Turn it on if every request should execute, even late. The
+ *     latest request for a shard is retried after {@code CREDIT_PENDING} in any case. See
+ *     journal/decisions/client/client-sessions.md.
  * @param requestTimeout how long after its submission a request or a query is still sent again
  * @param lastAttemptTimeout how long after {@code requestTimeout} the client waits for an answer
  * @param maxPendingPerShard the most requests for one shard, counted from the oldest without a
@@ -17,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param cancelOnDisconnect null if the client's orders outlive its connection
  * @param strictOrder whether the requests are one batch, which needs {@code retryRefusals}: after a
  *     non-final result the client sends nothing more for that instrument, and a request does not
- *     time out while earlier ones are being decided
+ *     time out while earlier ones are being decided. Off by default, because one undecided request
+ *     then blocks its instrument. Turn it on to send a file whose rows must apply in order. See
+ *     journal/bugs/command-line/replay-order.md.
  */
 public record ClientOptions(
     boolean retryRefusals,

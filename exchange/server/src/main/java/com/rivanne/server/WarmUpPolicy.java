@@ -14,7 +14,13 @@ import java.util.stream.Stream;
 
 /** Decides whether a node warms up, from its resources and the status of its cluster. */
 final class WarmUpPolicy {
-  /** Overrides the rules for the size of the cluster and of the machine, if set. */
+  /**
+   * Overrides the rules for the size of the cluster and of the machine, if set. The warm-up
+   * compiles the order path before the first burst. It is off by default for a small cluster or
+   * machine, where it would take CPU time from the real nodes and lengthen their collector pauses.
+   * Turn it on there to measure a burst soon after a start; see
+   * journal/decisions/performance/deoptimization.md.
+   */
   private static final String ENABLED_PROPERTY = "rivanne.warmUp";
 
   private static final int MIN_SHARD_COUNT = 32;

@@ -14,7 +14,13 @@ import org.slf4j.LoggerFactory;
  * time of its last event, unless the operator trusts the clocks. Loop-owned.
  */
 final class TimeCorrector {
-  /** The operator's statement that the clocks are right, and that report times may fall. */
+  /**
+   * Lets a shard return to the clocks' time after it has stamped events with a time that was far
+   * ahead; otherwise its time does not advance until the clocks reach it. Off by default, because
+   * report times then fall, and the nodes cannot tell corrected clocks from clocks that fell
+   * behind. Turn it on for one restart, after checking that the clocks are right. See
+   * journal/bugs/trading-day/report-times-that-fell.md.
+   */
   static final String TRUST_CLOCKS_PROPERTY = "rivanne.trustClocks";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TimeCorrector.class);

@@ -7,7 +7,9 @@ import com.rivanne.codec.BitMixer;
 /**
  * The shares of firms that use self-trade prevention and cancel-on-disconnect.
  *
- * @param dropRefusedRequests whether firms give a refused request up, and do not retry it
+ * @param dropRefusedRequests whether firms do not retry a refused request, so that retries add
+ *     nothing to the offered rate. Off by default, because real firms retry. Turn it on to measure
+ *     the throughput above saturation; see journal/decisions/gateway/gateway-overload.md.
  */
 public record FirmOptions(
     double selfTradePreventionShare, double cancelOnDisconnectShare, boolean dropRefusedRequests) {
