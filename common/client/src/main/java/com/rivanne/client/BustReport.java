@@ -1,10 +1,8 @@
 package com.rivanne.client;
 
 import com.rivanne.protocol.ExecutionReport;
-import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
-import com.rivanne.protocol.Timestamps;
 import java.math.BigDecimal;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +27,17 @@ public record BustReport(
     long fillSequence,
     @Nullable Instant time) {
   static BustReport copyOf(ExecutionReport source, ReferenceData referenceData) {
+    Report fill = Report.copyOf(source, referenceData);
     return new BustReport(
-        source.getEpoch(),
-        source.getFirm(),
-        referenceData.getSymbol(source.getInstrumentId()),
-        source.getOrderId(),
-        source.getClientOrderId().toString(),
-        source.getSide(),
-        Prices.toDecimal(source.getPrice()),
-        source.getQuantity(),
-        source.getFillSequence(),
-        Timestamps.toInstant(source.getTimeUs()));
+        fill.epoch(),
+        fill.firm(),
+        fill.instrument(),
+        fill.orderId(),
+        fill.clientOrderId(),
+        fill.side(),
+        fill.price(),
+        fill.quantity(),
+        fill.fillSequence(),
+        fill.time());
   }
 }

@@ -1,7 +1,6 @@
 package com.rivanne.client;
 
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ResultStatus;
 
 /**
  * The outcome of a {@link MassCancel}. It is accepted once every shard has executed it, and unknown
@@ -11,23 +10,11 @@ import com.rivanne.protocol.ResultStatus;
  * @param tradingDay the earliest of the shards' days, each as in {@link Result#tradingDay}
  */
 public record MassCancelResult(
-    MassCancel request, Reason reason, long cancelledOrderCount, int tradingDay) {
+    MassCancel request, Reason reason, long cancelledOrderCount, int tradingDay)
+    implements RequestOutcome {
   /** Creates a result without a day. */
   public MassCancelResult(MassCancel request, Reason reason, long cancelledOrderCount) {
     this(request, reason, cancelledOrderCount, 0);
-  }
-
-  public ResultStatus getStatus() {
-    return reason.getStatus();
-  }
-
-  public boolean isAccepted() {
-    return getStatus() == ResultStatus.ACCEPTED;
-  }
-
-  /** Returns whether a retry would get the same result. */
-  public boolean isFinal() {
-    return reason.endsRetries();
   }
 
   /** Combines the results of different shards. */

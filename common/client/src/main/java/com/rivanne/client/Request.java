@@ -137,67 +137,36 @@ public record Request(
   }
 
   public Request withInstrument(String value) {
-    return new Request(
-        firm,
-        clientOrderId,
-        action,
-        value,
-        side,
-        type,
-        timeInForce,
-        price,
-        quantity,
-        originalClientOrderId,
-        postOnly,
-        selfTradePrevention);
+    return copyWith(value, timeInForce, postOnly, selfTradePrevention);
   }
 
   public Request withTimeInForce(TimeInForce value) {
-    return new Request(
-        firm,
-        clientOrderId,
-        action,
-        instrument,
-        side,
-        type,
-        value,
-        price,
-        quantity,
-        originalClientOrderId,
-        postOnly,
-        selfTradePrevention);
+    return copyWith(instrument, value, postOnly, selfTradePrevention);
   }
 
   public Request withPostOnly(boolean value) {
-    return new Request(
-        firm,
-        clientOrderId,
-        action,
-        instrument,
-        side,
-        type,
-        timeInForce,
-        price,
-        quantity,
-        originalClientOrderId,
-        value,
-        selfTradePrevention);
+    return copyWith(instrument, timeInForce, value, selfTradePrevention);
   }
 
   public Request withSelfTradePrevention(SelfTradePrevention value) {
+    return copyWith(instrument, timeInForce, postOnly, value);
+  }
+
+  private Request copyWith(
+      String symbol, TimeInForce validity, boolean passive, SelfTradePrevention prevention) {
     return new Request(
         firm,
         clientOrderId,
         action,
-        instrument,
+        symbol,
         side,
         type,
-        timeInForce,
+        validity,
         price,
         quantity,
         originalClientOrderId,
-        postOnly,
-        value);
+        passive,
+        prevention);
   }
 
   OrderRequest copyTo(OrderRequest target, int instrumentId) {

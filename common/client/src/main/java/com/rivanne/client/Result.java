@@ -1,7 +1,6 @@
 package com.rivanne.client;
 
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.ResultStatus;
 
 /**
  * The outcome of a request.
@@ -11,22 +10,10 @@ import com.rivanne.protocol.ResultStatus;
  *     result. If none did, the day that the request carried, or 0 if it was never sent or the
  *     reason is {@link Reason#TRADING_DAY_REQUIRED}.
  */
-public record Result(Request request, Reason reason, long orderId, int tradingDay) {
+public record Result(Request request, Reason reason, long orderId, int tradingDay)
+    implements RequestOutcome {
   /** Creates a result without a day. */
   public Result(Request request, Reason reason, long orderId) {
     this(request, reason, orderId, 0);
-  }
-
-  public ResultStatus getStatus() {
-    return reason.getStatus();
-  }
-
-  public boolean isAccepted() {
-    return getStatus() == ResultStatus.ACCEPTED;
-  }
-
-  /** Returns whether a retry would get the same result. */
-  public boolean isFinal() {
-    return reason.endsRetries();
   }
 }

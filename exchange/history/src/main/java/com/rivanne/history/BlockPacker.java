@@ -212,11 +212,9 @@ final class BlockPacker {
     long[] linkMasks = links;
     int[] restated = restatedRows;
     int count = 0;
-    int lastRow = words.length - referenceCount * EventRows.ROW_WORDS;
-    int index = 0;
-    for (int row = words.length - EventRows.ROW_WORDS;
-        row >= lastRow;
-        row -= EventRows.ROW_WORDS, index++) {
+    int firstRow = EventRows.getReferenceRow(words, 0);
+    int lastRow = EventRows.getReferenceRow(words, referenceCount - 1);
+    for (int row = firstRow, index = 0; row >= lastRow; row -= EventRows.ROW_WORDS, index++) {
       long source = words[row + EventRows.FIRM];
       int orderIndex = getOrderIndex(source);
       int known = table[orderIndex];
@@ -256,11 +254,9 @@ final class BlockPacker {
     long[] codeWords = codes;
     Arrays.fill(codeWords, 0, referenceCount / CODES_PER_WORD + 1, 0);
     int count = 0;
-    int lastRow = words.length - referenceCount * EventRows.ROW_WORDS;
-    int index = 0;
-    for (int row = words.length - EventRows.ROW_WORDS;
-        row >= lastRow;
-        row -= EventRows.ROW_WORDS, index++) {
+    int firstRow = EventRows.getReferenceRow(words, 0);
+    int lastRow = EventRows.getReferenceRow(words, referenceCount - 1);
+    for (int row = firstRow, index = 0; row >= lastRow; row -= EventRows.ROW_WORDS, index++) {
       long source = words[row + EventRows.FIRM];
       int orderIndex = getOrderIndex(source);
       long code = LINKED + (long) (orderIndex >>> HistoryLayout.MAX_SEQUENCES_PER_BLOCK_LOG2);

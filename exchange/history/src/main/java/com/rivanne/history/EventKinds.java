@@ -87,10 +87,14 @@ final class EventKinds {
     return kind | ((long) (cause.getCode() ^ CancelCause.REQUESTED.getCode()) << DETAIL_SHIFT);
   }
 
-  static long addRejection(long kind, Reason reason, boolean namesEarlierDay) {
-    return kind
-        | ((long) reason.getCode() << DETAIL_SHIFT)
-        | (namesEarlierDay ? 1L << EARLIER_DAY_SHIFT : 0);
+  static long createCancellationKind(Event event) {
+    return addCancelCause(createKind(REQUEST, event), event.getCancelCause());
+  }
+
+  static long createRejectionKind(Event event) {
+    return createKind(REJECTED, event)
+        | ((long) event.getReason().getCode() << DETAIL_SHIFT)
+        | (event.namesEarlierDay() ? 1L << EARLIER_DAY_SHIFT : 0);
   }
 
   static long addExpiry(long kind, CancelCause cause) {

@@ -95,6 +95,11 @@ final class EventRows implements BlockEncoder {
     return (words.length - referenceRow) / ROW_WORDS;
   }
 
+  /** Returns the offset in {@code words} of the reference with {@code index}. */
+  static int getReferenceRow(long[] words, int index) {
+    return words.length - (index + 1) * ROW_WORDS;
+  }
+
   @Override
   public int getVersion() {
     return EventFormat.MASKED_VERSION;
@@ -155,11 +160,8 @@ final class EventRows implements BlockEncoder {
         addHead(EventKinds.createTransferKind(), 0, IdWords.EMPTY, event);
         event.getTransfer().writeTo(trailer);
       }
-      case CANCELLED -> {
-        long kind = EventKinds.createKind(EventKinds.REQUEST, event);
-        writeOrderChange(
-            EventKinds.addCancelCause(kind, event.getCancelCause()), CANCELLATION_FLAG, event);
-      }
+      case CANCELLED ->
+          writeOrderChange(EventKinds.createCancellationKind(event), CANCELLATION_FLAG, event);
       case REPLACED ->
           writeOrderChange(EventKinds.createKind(EventKinds.REQUEST, event), REENTRY_FLAG, event);
       case CONTINUATION ->
@@ -240,8 +242,7 @@ final class EventRows implements BlockEncoder {
 
   /** The original ID gets a head of its own, since lookups scan only the IDs of heads. */
   private void writeRejection(Event event) {
-    long kind = EventKinds.createKind(EventKinds.REJECTED, event);
-    writeRequest(EventKinds.addRejection(kind, event.getReason(), event.namesEarlierDay()), event);
+    writeRequest(EventKinds.createRejectionKind(event), event);
     OrderRequest request = event.request;
     if (request.hasOriginalId()) {
       long id = ids.storeId(request.getOriginalClientOrderId());
@@ -259,7 +260,7 @@ final class EventRows implements BlockEncoder {
     }
   }
 
-  private static long packFirm(OrderRequest request) {
+  static long packFirm(OrderRequest request) {
     return ((long) request.getInstrumentId() << Integer.SIZE)
         | Integer.toUnsignedLong(request.getFirm());
   }

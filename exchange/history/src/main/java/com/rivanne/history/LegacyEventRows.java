@@ -173,19 +173,14 @@ final class LegacyEventRows implements BlockEncoder {
   private void writeOtherEvent(EventType type, Event event) {
     switch (type) {
       case CANCELLED -> {
-        long kind = EventKinds.createKind(EventKinds.REQUEST, event);
-        int row = writeOrderRow(EventKinds.addCancelCause(kind, event.getCancelCause()), event);
+        int row = writeOrderRow(EventKinds.createCancellationKind(event), event);
         words[row + PRICE] = event.orderPrice;
         words[row + QUANTITY] = event.remainingQuantity;
       }
       case REPLACED -> writeOrderRow(EventKinds.createKind(EventKinds.REQUEST, event), event);
       case CONTINUATION ->
           writeOrderRow(EventKinds.createKind(EventKinds.CONTINUATION, event), event);
-      case REJECTED -> {
-        long kind = EventKinds.createKind(EventKinds.REJECTED, event);
-        writeFullRow(
-            EventKinds.addRejection(kind, event.getReason(), event.namesEarlierDay()), event);
-      }
+      case REJECTED -> writeFullRow(EventKinds.createRejectionKind(event), event);
       case MASS_CANCELLED -> {
         int row = writeFullRow(EventKinds.createKind(EventKinds.REQUEST, event), event);
         words[row + CANCELLED_ORDER_COUNT] = event.cancelledOrderCount;
@@ -220,9 +215,7 @@ final class LegacyEventRows implements BlockEncoder {
     long[] target = words;
     int row = length;
     target[row + KIND] = kind;
-    target[row + FIRM_AND_INSTRUMENT] =
-        ((long) request.getInstrumentId() << Integer.SIZE)
-            | Integer.toUnsignedLong(request.getFirm());
+    target[row + FIRM_AND_INSTRUMENT] = EventRows.packFirm(request);
     target[row + ID] = ids.storeId(request.getClientOrderId());
     target[row + PRICE] = request.getPrice();
     target[row + QUANTITY] = request.getQuantity();

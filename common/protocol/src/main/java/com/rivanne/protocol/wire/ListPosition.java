@@ -21,6 +21,14 @@ public record ListPosition(
     return new ListPosition(shard, 0, 0, 0, 0);
   }
 
+  /** {@code listShard} is the shard plus 1, or 0 if the message has no position. */
+  static @Nullable ListPosition fromWire(
+      int listShard, long term, int scanIndex, long afterSequence, long throughSequence) {
+    return listShard <= 0
+        ? null
+        : new ListPosition(listShard - 1, term, scanIndex, afterSequence, throughSequence);
+  }
+
   public static @Nullable ListPosition readNullable(ByteReader reader) {
     return reader.readBoolean()
         ? new ListPosition(

@@ -263,14 +263,12 @@ public final class MessageDecoder {
     long orderId = checkMinimum("orderId", decoder.orderId(), OrderIds.NONE);
     ClientOrderId id = readId(decoder.clientOrderNumber(), new ClientOrderId());
     ListPosition position =
-        decoder.listShard() <= 0
-            ? null
-            : new ListPosition(
-                decoder.listShard() - 1,
-                decoder.listTerm(),
-                decoder.listScanIndex(),
-                decoder.listAfterSequence(),
-                decoder.listThroughSequence());
+        ListPosition.fromWire(
+            decoder.listShard(),
+            decoder.listTerm(),
+            decoder.listScanIndex(),
+            decoder.listAfterSequence(),
+            decoder.listThroughSequence());
     if (position != null) {
       return Query.forList(decoder.firm(), decoder.instrumentId(), position)
           .withQueryId(decoder.queryId());
@@ -492,14 +490,12 @@ public final class MessageDecoder {
         Reason.fromCode(decoder.reason()),
         matches,
         decoder.archivedDay(),
-        decoder.listShard() <= 0
-            ? null
-            : new ListPosition(
-                decoder.listShard() - 1,
-                decoder.listTerm(),
-                decoder.listScanIndex(),
-                decoder.listAfterSequence(),
-                decoder.listThroughSequence()));
+        ListPosition.fromWire(
+            decoder.listShard(),
+            decoder.listTerm(),
+            decoder.listScanIndex(),
+            decoder.listAfterSequence(),
+            decoder.listThroughSequence()));
   }
 
   private static @Nullable OrderDetails decodeDetails(

@@ -8,9 +8,7 @@ public record BlocksRequest(int shard, long afterSequence, long throughSequence)
   static final int TYPE = 11;
 
   public BlocksRequest {
-    if (afterSequence < 0) {
-      throw new IllegalArgumentException("afterSequence " + afterSequence + " is negative");
-    }
+    HistoryRequest.checkAfterSequence(afterSequence);
   }
 
   @Override

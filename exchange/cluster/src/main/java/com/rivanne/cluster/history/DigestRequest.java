@@ -12,9 +12,7 @@ public record DigestRequest(int shard, long afterSequence, long throughSequence)
   static final int TYPE = 3;
 
   public DigestRequest {
-    if (afterSequence < 0) {
-      throw new IllegalArgumentException("afterSequence " + afterSequence + " is negative");
-    }
+    HistoryRequest.checkAfterSequence(afterSequence);
   }
 
   @Override

@@ -16,9 +16,7 @@ public record FillsRequest(
   static final int TYPE = 2;
 
   public FillsRequest {
-    if (afterSequence < 0) {
-      throw new IllegalArgumentException("afterSequence " + afterSequence + " is negative");
-    }
+    HistoryRequest.checkAfterSequence(afterSequence);
     if (maxRowBytes < 1 || maxRowBytes > MAX_ROW_BYTES) {
       throw new IllegalArgumentException(
           "maxRowBytes " + maxRowBytes + " is outside 1.." + MAX_ROW_BYTES);

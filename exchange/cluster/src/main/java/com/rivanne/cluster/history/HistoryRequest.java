@@ -43,4 +43,10 @@ public sealed interface HistoryRequest
       throw new MalformedDataException("invalid history request: " + e.getMessage());
     }
   }
+
+  static void checkAfterSequence(long afterSequence) {
+    if (afterSequence < 0) {
+      throw new IllegalArgumentException("afterSequence " + afterSequence + " is negative");
+    }
+  }
 }

@@ -212,34 +212,13 @@ public record SessionState(
   }
 
   public SessionState withSequences(int outboundSequence, Refusals newRefusals) {
-    return new SessionState(
-        nextInboundSequence,
-        inboundDay,
-        outboundSequence,
-        highestFillEpoch,
-        historyId,
-        firm,
-        unconfirmedRejects,
-        newRefusals,
-        failedReplaces,
-        resumePoints,
-        unconfirmedReports);
+    return copyWith(
+        outboundSequence, newRefusals, failedReplaces, resumePoints, unconfirmedReports);
   }
 
   /** Starts the reports anew, so that no ResendRequest leads back before {@code sequences}. */
   public SessionState withReportStart(long[] sequences, boolean mayRepeatReports) {
-    return new SessionState(
-        nextInboundSequence,
-        inboundDay,
-        nextOutboundSequence,
-        highestFillEpoch,
-        historyId,
-        firm,
-        unconfirmedRejects,
-        refusals,
-        failedReplaces,
-        ResumePoints.of(sequences),
-        mayRepeatReports ? null : List.of());
+    return withReports(ResumePoints.of(sequences), mayRepeatReports ? null : List.of());
   }
 
   /** Withdraws the confirmation of the reports from {@code messageSequence} on. */
@@ -257,34 +236,38 @@ public record SessionState(
     if (resumePoints.hasInteriorPoint()) {
       return withOnlyResumePoints(resumePoints.withoutInteriorPoint());
     }
-    return failedReplaces.isEmpty()
-        ? null
-        : new SessionState(
-            nextInboundSequence,
-            inboundDay,
-            nextOutboundSequence,
-            highestFillEpoch,
-            historyId,
-            firm,
-            unconfirmedRejects,
-            refusals,
-            failedReplaces.subList(1, failedReplaces.size()),
-            resumePoints,
-            null);
+    if (failedReplaces.isEmpty()) {
+      return null;
+    }
+    List<FailedReplace> laterReplaces = failedReplaces.subList(1, failedReplaces.size());
+    return copyWith(nextOutboundSequence, refusals, laterReplaces, resumePoints, null);
   }
 
   private SessionState withOnlyResumePoints(ResumePoints points) {
+    return withReports(points, null);
+  }
+
+  private SessionState withReports(ResumePoints points, @Nullable List<SentReport> reports) {
+    return copyWith(nextOutboundSequence, refusals, failedReplaces, points, reports);
+  }
+
+  private SessionState copyWith(
+      int outboundSequence,
+      Refusals newRefusals,
+      List<FailedReplace> replaces,
+      ResumePoints points,
+      @Nullable List<SentReport> reports) {
     return new SessionState(
         nextInboundSequence,
         inboundDay,
-        nextOutboundSequence,
+        outboundSequence,
         highestFillEpoch,
         historyId,
         firm,
         unconfirmedRejects,
-        refusals,
-        failedReplaces,
+        newRefusals,
+        replaces,
         points,
-        null);
+        reports);
   }
 }
