@@ -42,5 +42,10 @@
       <artifactId>rivanne-deployment</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-cluster-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -37,6 +37,10 @@
       <artifactId>rivanne-replication-testkit</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-testkit</artifactId>
+    </dependency>
+    <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
     </dependency>

@@ -17,7 +17,7 @@ One seed became an expected failure. No other was removed or changed, and no lim
 | `LookupChecker` | A query may find the ID used up by a later day's cancel | Follows the fix, and only for a cancel that was sent before the answer. |
 | `ControlChecker`, `AnswerRules`, `NaiveVenue` | Value orders at their fills' prices; the simulator draws more limits | As strict. |
 | `ProgressCheck`, `Simulation`, `FaultInjector` | Pending requests must finish; a new fault | Stricter. Each seed now draws other faults. |
-| `FixFailoverTest` | Accepts one repeat for each gap-filled message before a Logon | Looser, as issue 20 allows. Each repeat needs `PossResend` and equal fields. |
+| `FixFailoverTest` | Accepts one repeat for each gap-filled message before a Logon | Looser, because the documented promise allows it. Each repeat needs `PossResend` and equal fields. |
 | `AbandonedDayCloseTest` | Waits until the close is published and the majority is reported lost | Timing follows the fixes. Same seeds and assertions, and two more cases. |
 | `LostMajorityTest` | Requires a refusal after a partition of 4 s, not after a random one | As strict. The random runs keep their seeds and checks. |
 | `SettlementFaultTest`, `settlement.pml` | No halt on one diverged replica; progress needs a shard's majority | Follows the fix, within the promise of progress. |

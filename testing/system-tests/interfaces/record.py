@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Trades and reads through HTTP, FIX and the CLI, and records every answer. See
+"""Trades and reads through HTTP, FIX and the CLI, and records every answer.
 
-docs/contributors/testing.md."""
+docs/contributors/testing.md describes the run and its checker.
+"""
 
 import argparse
 import csv

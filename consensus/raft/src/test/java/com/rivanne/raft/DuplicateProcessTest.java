@@ -154,7 +154,7 @@ class DuplicateProcessTest {
 
   @Test
   void shouldElectALeaderAfterAPeerNamesAnEarlierBoot() {
-    TestGroup ledger = createLedgerWithUnknownBoot();
+    TestGroup ledger = TestGroup.startLedgerWithUnknownBoot();
     List.of(1, 2).forEach(id -> ledger.getNode(id).crashProcess());
 
     ledger.healNetwork();
@@ -165,7 +165,7 @@ class DuplicateProcessTest {
 
   @Test
   void shouldRecoverByTrustAfterAPeerNamesAnEarlierBoot() {
-    TestGroup ledger = createLedgerWithUnknownBoot();
+    TestGroup ledger = TestGroup.startLedgerWithUnknownBoot();
     List.of(1, 2).forEach(id -> ledger.getNode(id).crashProcess());
     ledger.healNetwork();
     ledger.runUntilStable();
@@ -276,19 +276,6 @@ class DuplicateProcessTest {
     }
     ledger.isolateNodes(4);
     IntStream.range(0, 4).forEach(id -> ledger.getNode(id).restartProcess());
-    return ledger;
-  }
-
-  /** Node 4 is isolated, and alone knows the previous boot of node 0, which is trusted again. */
-  private static TestGroup createLedgerWithUnknownBoot() {
-    TestGroup ledger = TestGroup.startGroup(5);
-    ledger.isolateNodes(0, 4);
-    ledger.getNode(0).restartProcess();
-    ledger.runUntilStable();
-    ledger.isolateNodes(4);
-    ledger.getNode(0).restartProcess();
-    ledger.runUntilStable();
-    assertThat(ledger.getReplica(0).getTrust()).isEqualTo(Trust.TRUSTED);
     return ledger;
   }
 

@@ -115,13 +115,7 @@ class StaleBootTest {
 
   @Test
   void shouldKeepALeaderAfterAVoterNamesAnEarlierBootToAThirdNode() {
-    TestGroup ledger = TestGroup.startGroup(5);
-    ledger.isolateNodes(0, 4);
-    ledger.getNode(0).restartProcess();
-    ledger.runUntilStable();
-    ledger.isolateNodes(4);
-    ledger.getNode(0).restartProcess();
-    ledger.runUntilStable();
+    TestGroup ledger = TestGroup.startLedgerWithUnknownBoot();
     List.of(1, 2).forEach(id -> ledger.getNode(id).crashProcess());
 
     ledger.blockPackets(packet -> packet.hasEndpoint(0) && packet.hasEndpoint(4));

@@ -237,4 +237,17 @@ final class TestGroup {
     }
     return synced || !batch.isEmpty();
   }
+
+  /** Node 4 is isolated, and alone knows the previous boot of node 0, which is trusted again. */
+  static TestGroup startLedgerWithUnknownBoot() {
+    TestGroup ledger = startGroup(5);
+    ledger.isolateNodes(0, 4);
+    ledger.getNode(0).restartProcess();
+    ledger.runUntilStable();
+    ledger.isolateNodes(4);
+    ledger.getNode(0).restartProcess();
+    ledger.runUntilStable();
+    assertThat(ledger.getReplica(0).getTrust()).isEqualTo(Trust.TRUSTED);
+    return ledger;
+  }
 }

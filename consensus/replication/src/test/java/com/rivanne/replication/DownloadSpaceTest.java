@@ -43,12 +43,7 @@ class DownloadSpaceTest {
 
   @Test
   void shouldReportADownloadThatExceedsTheFreeSpaceAboveTheReserve() {
-    Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 50_000);
-    cluster.simulator.getNetwork().isolateHost(2);
-    setFreeBytes(40_000);
-    cluster.commitValues(100);
-    cluster.simulator.getNetwork().healPartitions();
-    cluster.runUntilStable();
+    requireOversizedDownload();
 
     assertThat(cluster.getStatus(2).disk()).isEqualTo(DiskCondition.HEALTHY);
     assertThat(cluster.replicaHosts[2].hasDownloadExceedingSpace()).isTrue();
@@ -163,12 +158,7 @@ class DownloadSpaceTest {
 
   @Test
   void shouldMeasureAWaitingDownloadAgainOnceTheSnapshotHasShrunk() {
-    Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 50_000);
-    cluster.simulator.getNetwork().isolateHost(2);
-    setFreeBytes(40_000);
-    cluster.commitValues(100);
-    cluster.simulator.getNetwork().healPartitions();
-    cluster.runUntilStable();
+    requireOversizedDownload();
     assertThat(cluster.getStatus(2).caughtUp()).isFalse();
 
     Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 0);
@@ -204,6 +194,16 @@ class DownloadSpaceTest {
 
   private void setFreeBytes(long freeBytes) {
     cluster.disks[2].setCapacityBytes(cluster.disks[2].getUsedBytes() + freeBytes);
+    cluster.runUntilStable();
+  }
+
+  /** Makes node 2 need a snapshot that exceeds its free space. */
+  private void requireOversizedDownload() {
+    Arrays.stream(cluster.machines).forEach(machine -> machine.statePaddingBytes = 50_000);
+    cluster.simulator.getNetwork().isolateHost(2);
+    setFreeBytes(40_000);
+    cluster.commitValues(100);
+    cluster.simulator.getNetwork().healPartitions();
     cluster.runUntilStable();
   }
 }

@@ -33,6 +33,7 @@ import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.PackedRequests;
 import com.rivanne.protocol.wire.Subscribe;
+import com.rivanne.testkit.BufferedConnection;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
@@ -243,36 +244,11 @@ final class GatewayBenchmark {
     frames.clear();
   }
 
-  private static class BufferedConnection implements Connection {
-    final FrameEncoder output = new FrameEncoder(1 << 22);
+  private static class GatewayConnection extends BufferedConnection {
 
-    @Override
-    public int getPeerNodeId() {
-      return NO_NODE;
+    GatewayConnection() {
+      super(1 << 22);
     }
-
-    @Override
-    public ByteWriter beginFrame() {
-      return output.beginFrame();
-    }
-
-    @Override
-    public ByteWriter beginOrExtendFrame(long header) {
-      return output.beginOrExtendFrame(header);
-    }
-
-    @Override
-    public void endFrame() {
-      output.endFrame();
-    }
-
-    @Override
-    public long getQueuedBytes() {
-      return output.getLength();
-    }
-
-    @Override
-    public void setReadingEnabled(boolean enabled) {}
 
     @Override
     public void close() {
@@ -281,8 +257,8 @@ final class GatewayBenchmark {
   }
 
   /** The gateway's end of a connection. What {@code peer} writes is its input. */
-  private static final class StubConnection extends BufferedConnection {
-    final BufferedConnection peer = new BufferedConnection();
+  private static final class StubConnection extends GatewayConnection {
+    final GatewayConnection peer = new GatewayConnection();
     ConnectionHandler handler = (_, _) -> {};
 
     void addInput(Consumer<ByteWriter> payloadWriter) {

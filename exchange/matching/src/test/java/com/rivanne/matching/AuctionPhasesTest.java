@@ -23,7 +23,6 @@ import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.cluster.control.VolatilityRanges;
-import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.protocol.AuctionType;
@@ -51,9 +50,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AuctionPhasesTest {
   private static final List<Integer> IDS = List.of(0);
   private static final int DURATION_EPOCHS = 200;
+  private static final int CLOSE_EPOCH_COUNT = 100;
 
   private TestShard shard = new TestShard();
-  private DaySchedule schedule = DaySchedule.NONE;
 
   @Test
   void shouldInterruptADayOrderAtTheRangeAndUncrossAfterTheDuration() {
@@ -120,10 +119,10 @@ class AuctionPhasesTest {
   void shouldNotCountTheEpochsOfADayClose() {
     offerAcrossTheRange();
     shard.submitRequest(createBuy("b", 80, 4120));
-    sealEpochs(150);
+    shard.advanceEpochs(150);
     takeEvents();
 
-    closeDay(1);
+    shard.closeDay(1, CLOSE_EPOCH_COUNT);
 
     assertThat(takeEvents()).containsExactly("s2 DAY_CLOSED 30@4100", "b DAY_CLOSED 50@4120");
     assertThat(countEpochsToEnd()).isEqualTo(DURATION_EPOCHS + 1 - 150);
@@ -133,10 +132,10 @@ class AuctionPhasesTest {
   void shouldSuspendAnAuctionDuringAHalt() {
     offerAcrossTheRange();
     shard.submitRequest(createBuy("b", 80, 4120));
-    sealEpochs(190);
+    shard.advanceEpochs(190);
 
     shard.applyCommand(new SetHalted(IDS, true));
-    sealEpochs(500);
+    shard.advanceEpochs(500);
     shard.restartFromSnapshot();
     assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.HALTED);
     shard.applyCommand(new SetHalted(IDS, false));
@@ -181,23 +180,23 @@ class AuctionPhasesTest {
   void shouldKeepEachDaysClosingPriceUntilItIsArchived() {
     startCrossedAuction(AuctionType.CLOSING);
     endAuction();
-    closeDay(1);
+    shard.closeDay(1, CLOSE_EPOCH_COUNT);
     assertThat(shard.submitRequest(createBuy("late", 1, 90)).reason())
         .isEqualTo(Reason.MARKET_CLOSED);
     shard.applyCommand(new AuctionCommand.SetClosed(IDS, false));
     shard.submitRequests(List.of(createBuy("b2", 1, 90), createSell("s2", 1, 90)));
-    closeDay(2);
+    shard.closeDay(2, CLOSE_EPOCH_COUNT);
     shard.applyCommand(new SetRanges(IDS, null, 70));
     shard.restartFromSnapshot();
-    closeDay(3);
+    shard.closeDay(3, CLOSE_EPOCH_COUNT);
 
     assertThat(listCloses(1)).containsExactly(new ClosingPrice(100, ClosingPriceSource.AUCTION));
     assertThat(listCloses(2)).containsExactly(new ClosingPrice(90, ClosingPriceSource.LAST_TRADE));
     assertThat(listCloses(3))
         .containsExactly(new ClosingPrice(90, ClosingPriceSource.PREVIOUS_CLOSE));
     assertThat(shard.getStatus(0).referencePrice()).isEqualTo(90);
-    schedule = new DaySchedule(3, schedule.closeEpoch(), 2);
-    sealEpochs(1);
+    shard.setDays(3, 2);
+    shard.advanceEpochs(1);
     assertThat(listCloses(2)).isEmpty();
     assertThat(listCloses(3)).hasSize(1);
   }
@@ -210,7 +209,7 @@ class AuctionPhasesTest {
             createBuy("b", 9, 100).setTimeInForce(TimeInForce.AT_OPEN), createSell("s", 5, 100)));
     shard.applyCommand(new RunScheduleStep(20, ScheduleAction.START_TRADING, 0));
     assertThat(shard.getState().getAuctions().hasUnfinishedStep()).isTrue();
-    sealEpochs(1);
+    shard.advanceEpochs(1);
     shard.restartFromSnapshot();
 
     shard.applyCommand(new RunScheduleStep(10, ScheduleAction.START_OPENING_AUCTION, 0));
@@ -227,7 +226,7 @@ class AuctionPhasesTest {
     shard.submitRequest(createBuy("b", 80, 4120));
 
     shard.applyCommand(new RunScheduleStep(1, ScheduleAction.CLOSE, 0));
-    sealEpochs(1);
+    shard.advanceEpochs(1);
     var added = new InstrumentConfig(3, "ADDED", 1, TestShard.SHARD);
     shard.applyCommand(
         new ShardCommand.ExtendListing(new Listing(TestShard.FIRM_COUNT, List.of(added)), true));
@@ -372,21 +371,9 @@ class AuctionPhasesTest {
   private int countEpochsToEnd() {
     int epochCount = 0;
     for (; getAuction() != null && epochCount < 10_000; epochCount++) {
-      sealEpochs(1);
+      shard.advanceEpochs(1);
     }
     return epochCount;
-  }
-
-  private void sealEpochs(int epochCount) {
-    for (int index = 0; index < epochCount; index++) {
-      long epoch = shard.getState().getEpochs().getOpenEpoch();
-      shard.applyEntry(ShardEntries.encodeSealEpoch(epoch, epoch - 1, schedule));
-    }
-  }
-
-  private void closeDay(int day) {
-    schedule = new DaySchedule(day, shard.getState().getEpochs().getOpenEpoch() + 99, 0);
-    sealEpochs(100);
   }
 
   private List<ClosingPrice> listCloses(int day) {

@@ -20,7 +20,6 @@ import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.control.ShardChanges;
 import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
-import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.Reason;
@@ -34,7 +33,6 @@ class InstrumentChangesTest {
   private static final List<Transfer> TRANSFERS = List.of(new Transfer(1, 2), new Transfer(2, -2));
 
   private final TestShard shard = new TestShard();
-  private DaySchedule schedule = DaySchedule.NONE;
   private int orderCount;
 
   @Test
@@ -45,14 +43,14 @@ class InstrumentChangesTest {
     assertThat(submitBuy(1_001)).isEqualTo(Reason.NONE);
 
     shard.restartFromSnapshot();
-    closeDay(1);
+    shard.closeDay(1, 1);
     shard.restartFromSnapshot();
 
     assertThat(submitBuy(1_001)).isEqualTo(Reason.PRICE_OFF_TICK);
     assertThat(shard.getStatus(0).referencePrice()).isEqualTo(1_050);
     assertThat(getBandReference()).isEqualTo(1_000);
     assertThat(listClosingPrices(1)).containsExactly(1_025L);
-    closeDay(2);
+    shard.closeDay(2, 1);
     assertThat(listClosingPrices(2)).containsExactly(1_050L);
     addTrade(1_100);
   }
@@ -92,7 +90,7 @@ class InstrumentChangesTest {
     submitChange("d", 2, new Delisting());
     shard.applyCommand(new WithdrawChange(IDS, "d"));
     submitChange("d", 2, new Delisting());
-    closeDay(1);
+    shard.closeDay(1, 1);
 
     assertThat(listStates()).containsExactly(State.WITHDRAWN);
     assertThat(submitBuy(10)).isEqualTo(Reason.NONE);
@@ -104,7 +102,7 @@ class InstrumentChangesTest {
     submitChange("before", 2, new TickChange(5));
     submitChange("d", 2, new Delisting());
     submitChange("after", 2, THREE_FOR_TWO);
-    closeDay(1);
+    shard.closeDay(1, 1);
 
     assertThat(listStates())
         .containsExactly(State.WITHDRAWN, State.APPLIED, State.APPLIED, State.WITHDRAWN);
@@ -118,7 +116,7 @@ class InstrumentChangesTest {
     shard.applyCommand(new RunScheduleStep(2, ScheduleAction.START_OPENING_AUCTION, 0));
     shard.applyCommand(new RunScheduleStep(3, ScheduleAction.START_TRADING, 0));
     shard.applyCommand(new SetHalted(IDS, false));
-    sealEpochs(3);
+    shard.advanceEpochs(3);
     shard.restartFromSnapshot();
 
     assertThat(shard.getState().getAuctions().hasUnfinishedStep()).isFalse();
@@ -132,7 +130,7 @@ class InstrumentChangesTest {
     addTrade(1_000);
     shard.applyCommand(new SetBand(IDS, new PriceBand(0, 1_000, true)));
     submitChange("s", 2, THREE_FOR_TWO);
-    closeDay(1);
+    shard.closeDay(1, 1);
     shard.restartFromSnapshot();
     shard.applyCommand(new SetHalted(IDS, false));
     assertThat(submitBuy(1_000)).isEqualTo(Reason.INSTRUMENT_HALTED);
@@ -153,9 +151,9 @@ class InstrumentChangesTest {
   void shouldBaseASecondSplitOnTheEpochOfTheFirst() {
     submitChange("first", 2, THREE_FOR_TWO);
     submitChange("second", 2, THREE_FOR_TWO);
-    closeDay(1);
+    shard.closeDay(1, 1);
     ChangeRecord waiting = describeChanges().records().getLast();
-    sealEpochs(2);
+    shard.advanceEpochs(2);
 
     shard.applyCommand(new BookSplit(waiting, TRANSFERS));
     shard.applyCommand(new BookSplit(getDueSplit(), TRANSFERS));
@@ -170,7 +168,7 @@ class InstrumentChangesTest {
   void shouldLeaveThePricesAndAHaltAfterAFailedSplit() {
     addTrade(1_000);
     submitChange("s", 2, THREE_FOR_TWO);
-    closeDay(1);
+    shard.closeDay(1, 1);
 
     shard.applyCommand(new BookSplit(getDueSplit(), null));
 
@@ -223,17 +221,5 @@ class InstrumentChangesTest {
     shard.submitRequest(createSell("s" + ++orderCount, 1, price).setFirm(2));
     submitBuy(price);
     assertThat(shard.getState().findBook(0).getFillCount()).isEqualTo(earlierCount + 1);
-  }
-
-  private void sealEpochs(int epochCount) {
-    for (int index = 0; index < epochCount; index++) {
-      long epoch = shard.getState().getEpochs().getOpenEpoch();
-      shard.applyEntry(ShardEntries.encodeSealEpoch(epoch, epoch - 1, schedule));
-    }
-  }
-
-  private void closeDay(int day) {
-    schedule = new DaySchedule(day, shard.getState().getEpochs().getOpenEpoch(), 0);
-    sealEpochs(1);
   }
 }

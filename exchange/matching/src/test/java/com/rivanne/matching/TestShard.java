@@ -59,6 +59,7 @@ final class TestShard implements ReportSink {
   private long lastSequence;
   private int suspensionCount;
   private int lastResultDay;
+  private DaySchedule daySchedule = DaySchedule.NONE;
   private long sessionId;
   private int gracePeriodMs = DEFAULT_GRACE_PERIOD_MS;
   private Runnable suspensionListener = () -> {};
@@ -219,6 +220,25 @@ final class TestShard implements ReportSink {
 
   void sealEpochs(long throughEpoch, long settledEpoch) {
     applyEntry(ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch));
+  }
+
+  /** Seals the next {@code epochCount} epochs with the latest day schedule, one entry each. */
+  void advanceEpochs(int epochCount) {
+    for (int index = 0; index < epochCount; index++) {
+      long epoch = state.getEpochs().getOpenEpoch();
+      applyEntry(ShardEntries.encodeSealEpoch(epoch, epoch - 1, daySchedule));
+    }
+  }
+
+  /** Announces that {@code day} closes in {@code epochCount} epochs, and seals them. */
+  void closeDay(int day, int epochCount) {
+    daySchedule = new DaySchedule(day, state.getEpochs().getOpenEpoch() + epochCount - 1, 0);
+    advanceEpochs(epochCount);
+  }
+
+  /** Lets the seals of {@link #advanceEpochs} announce these days, with the same close epoch. */
+  void setDays(int closedDay, int archivedDay) {
+    daySchedule = new DaySchedule(closedDay, daySchedule.closeEpoch(), archivedDay);
   }
 
   /** Closes and archives days, of which each has one epoch. */

@@ -12,7 +12,6 @@ import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
 import com.rivanne.cluster.control.BustOutcome.Status;
 import com.rivanne.cluster.control.BustTrade;
 import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
-import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.history.Bust;
 import com.rivanne.cluster.history.BustedFill;
 import com.rivanne.cluster.history.Fill;
@@ -49,7 +48,6 @@ class TradeBusterTest {
   private static final List<Integer> IDS = List.of(0);
 
   private TestShard shard = new TestShard();
-  private DaySchedule schedule = DaySchedule.NONE;
   private int orderCount;
 
   @Test
@@ -61,7 +59,7 @@ class TradeBusterTest {
 
     shard.applyEntry(entry);
     assertThat(shard.takeReports()).isEmpty();
-    sealEpochs(1);
+    shard.advanceEpochs(1);
     shard.applyEntry(entry);
     shard.restartFromSnapshot();
     shard.applyEntry(entry);
@@ -93,7 +91,7 @@ class TradeBusterTest {
     addTrade(0, 11, 1);
     bustFill(1);
     BustedFill fill = findFill(0, 2);
-    closeDay(1);
+    shard.closeDay(1, 1);
 
     shard.applyEntry(ShardEntries.encodeBust(createCommand(0, 2), fill));
 
@@ -101,8 +99,8 @@ class TradeBusterTest {
     assertThat(List.of(1, 2, 3))
         .map(this::getStatus)
         .containsExactly(Status.BUSTED, Status.DAY_CLOSED, Status.UNKNOWN_FILL);
-    schedule = new DaySchedule(1, schedule.closeEpoch(), 1);
-    sealEpochs(1);
+    shard.setDays(1, 1);
+    shard.advanceEpochs(1);
     assertThat(getStatus(1)).isEqualTo(Status.DAY_CLOSED);
   }
 
@@ -128,13 +126,13 @@ class TradeBusterTest {
         Map.of(0, new ArrayList<>(), 2, new ArrayList<>());
     addTrade(0, 5, 1);
     addTrade(2, 5, 1);
-    closeDay(1);
+    shard.closeDay(1, 1);
     for (int index = 0; index < tradeCount; index++) {
       int instrumentId = random.nextInt(40) == 0 ? 2 : 0;
       long price = 5L * (1 + random.nextInt(1000));
       addTrade(instrumentId, price, 1);
       pricesByInstrument.get(instrumentId).add(price);
-      sealEpochs(random.nextInt(8) < sealsPerEightTrades ? 1 : 0);
+      shard.advanceEpochs(random.nextInt(8) < sealsPerEightTrades ? 1 : 0);
     }
     shard.restartFromSnapshot();
 
@@ -209,14 +207,14 @@ class TradeBusterTest {
   })
   void shouldCloseAtTheLastUnbustedTrade(String sequences, long price, ClosingPriceSource source) {
     addTrade(0, 50, 1);
-    closeDay(1);
+    shard.closeDay(1, 1);
     LongStream.of(10, 20, 30).forEach(tradePrice -> addTrade(0, tradePrice, 1));
 
     Arrays.stream(sequences.split(" ")).mapToLong(Long::parseLong).forEach(this::bustFill);
     shard.restartFromSnapshot();
 
     assertThat(shard.getStatus(0).referencePrice()).isEqualTo(30);
-    closeDay(2);
+    shard.closeDay(2, 1);
     assertThat(shard.getStatus(0).closingPrice()).isEqualTo(new ClosingPrice(price, source));
   }
 
@@ -302,7 +300,7 @@ class TradeBusterTest {
   }
 
   private void bustFill(long sequence) {
-    sealEpochs(1);
+    shard.advanceEpochs(1);
     shard.applyEntry(encodeBust(0, sequence));
   }
 
@@ -338,17 +336,5 @@ class TradeBusterTest {
       position = page.throughSequence();
     }
     return busts;
-  }
-
-  private void sealEpochs(int epochCount) {
-    for (int index = 0; index < epochCount; index++) {
-      long epoch = shard.getState().getEpochs().getOpenEpoch();
-      shard.applyEntry(ShardEntries.encodeSealEpoch(epoch, epoch - 1, schedule));
-    }
-  }
-
-  private void closeDay(int day) {
-    schedule = new DaySchedule(day, shard.getState().getEpochs().getOpenEpoch(), 0);
-    sealEpochs(1);
   }
 }

@@ -3,7 +3,7 @@ package com.rivanne.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.status.Activity;
-import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.clustertestkit.NodeStatusBuilder;
 import com.rivanne.operator.status.NodeReport;
 import com.rivanne.protocol.Reason;
 import java.util.ArrayList;
@@ -25,27 +25,10 @@ class StatusWatcherTest {
         activity.recordRefusal(Reason.PRICE_BAND);
       }
       List<Integer> unreachableShards = second >= 1 && second <= 4 ? List.of(1) : List.of();
-      watcher.onReport(
-          new NodeReport(
-              null,
-              new NodeStatus(
-                  1,
-                  2,
-                  true,
-                  false,
-                  1,
-                  List.of(),
-                  List.of(),
-                  unreachableShards,
-                  false,
-                  0,
-                  activity,
-                  List.of(),
-                  /* spaceLow= */ false,
-                  false,
-                  /* downloadExceedsSpace= */ false,
-                  false),
-              ""));
+      var status = new NodeStatusBuilder(2, activity);
+      status.tradingDay = 1;
+      status.unreachableShards = unreachableShards;
+      watcher.onReport(new NodeReport(null, status.build(), ""));
     }
     watcher.onReport(new NodeReport(null, null, "timeout"));
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.status.Activity;
-import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.clustertestkit.NodeStatusBuilder;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.deployment.planning.ClusterPlan;
@@ -81,25 +81,9 @@ class WarmUpPolicyTest {
   private static NodeReport createReport(NodeConfig node, boolean started, int answerCount) {
     var activity = new Activity(2);
     activity.recordBatch(1, answerCount, 0);
-    var status =
-        new NodeStatus(
-            1,
-            1,
-            started,
-            false,
-            0,
-            List.of(),
-            List.of(),
-            List.of(),
-            false,
-            0,
-            activity,
-            List.of(),
-            /* spaceLow= */ false,
-            false,
-            /* downloadExceedsSpace= */ false,
-            false);
-    return new NodeReport(node, status, "");
+    var status = new NodeStatusBuilder(1, activity);
+    status.started = started;
+    return new NodeReport(node, status.build(), "");
   }
 
   private static WarmUpPolicy createPolicy(int shardCount, String nodeName) {

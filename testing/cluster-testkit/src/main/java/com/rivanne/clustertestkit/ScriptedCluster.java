@@ -41,7 +41,6 @@ import com.rivanne.cluster.ledger.NetsWriter;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
-import com.rivanne.cluster.status.NodeStatus;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
@@ -205,24 +204,10 @@ public final class ScriptedCluster {
                           0,
                           new Compatibility(4, 4, 0, List.of())))
               .toList();
-      new NodeStatus(
-              1,
-              ClusterVersions.LATEST,
-              true,
-              false,
-              1,
-              groups,
-              List.of(),
-              List.of(),
-              false,
-              0,
-              new Activity(0),
-              List.of(),
-              /* spaceLow= */ false,
-              false,
-              /* downloadExceedsSpace= */ false,
-              false)
-          .writeTo(connection.beginFrame());
+      var status = new NodeStatusBuilder(ClusterVersions.LATEST, new Activity(0));
+      status.tradingDay = 1;
+      status.groups = groups;
+      status.build().writeTo(connection.beginFrame());
       connection.endFrame();
     }
 

@@ -2,13 +2,9 @@ package com.rivanne.simulation;
 
 import com.rivanne.client.ClientOptions;
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.protocol.Action;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportTopic;
-import com.rivanne.protocol.SelfTradePrevention;
-import com.rivanne.protocol.Side;
-import com.rivanne.protocol.TimeInForce;
 import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.Subscription;
 import java.util.ArrayList;
@@ -71,17 +67,7 @@ final class AdditionRacers {
             initial.firmCount() + choices.drawInt(0, addedCount),
             initial.instruments().size() - 1 + choices.drawInt(0, addedCount),
             "race" + requests.size());
-    requests.add(
-        new Request(
-            key,
-            Action.NEW,
-            "",
-            Side.BUY,
-            TimeInForce.IOC,
-            false,
-            SelfTradePrevention.NONE,
-            Prices.NONE,
-            1));
+    requests.add(Request.createIocBuy(key, Prices.NONE));
     return requests.getLast();
   }
 }

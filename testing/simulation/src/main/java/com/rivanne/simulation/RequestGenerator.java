@@ -70,16 +70,7 @@ final class RequestGenerator {
 
   /** Returns an order that a healthy shard accepts. */
   static Request createProbe(int instrumentId) {
-    return new Request(
-        new Request.Key(1, instrumentId, PROBE_ID),
-        Action.NEW,
-        "",
-        Side.BUY,
-        TimeInForce.IOC,
-        false,
-        SelfTradePrevention.NONE,
-        Prices.NONE,
-        1);
+    return Request.createIocBuy(new Request.Key(1, instrumentId, PROBE_ID), Prices.NONE);
   }
 
   private Request createOrder(Request.Key key) {

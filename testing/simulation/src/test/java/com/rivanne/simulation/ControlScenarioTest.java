@@ -29,7 +29,6 @@ import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
 import com.rivanne.testkit.SimulatedNetwork;
 import com.rivanne.transport.Endpoint;
-import com.rivanne.transport.EventLoop;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +58,8 @@ class ControlScenarioTest {
   // The scenario's own traders use neither this firm nor SYMBOL.
   private final int firm = scenario.cluster.getConfig().firmCount() + 1;
   // Logs on before the firm and the instrument exist.
-  private final RivanneClient observer = connectClient(ports.subList(1, 2), ClientOptions.DEFAULT);
+  private final RivanneClient observer =
+      scenario.connectClient(ports.subList(1, 2), ClientOptions.DEFAULT);
 
   @BeforeEach
   void addFirmAndInstrument() {
@@ -73,7 +73,7 @@ class ControlScenarioTest {
   @ParameterizedTest
   @CsvSource({"close client, 0", "kill gateway, 0", "pause gateway, 3", "isolate client, 3"})
   void shouldCancelOnceTheGracePeriodHasPassed(String fault, int detectionSeconds) {
-    RivanneClient client = connectClient(ports.subList(0, 1), MONITORED);
+    RivanneClient client = scenario.connectClient(ports.subList(0, 1), MONITORED);
     submitOrder(client, "monitored");
     scenario.runFor(Duration.ofSeconds(10));
 
@@ -95,7 +95,7 @@ class ControlScenarioTest {
   @ParameterizedTest
   @ValueSource(strings = {"kill gateway", "pause gateway", "replace client", "kill leader"})
   void shouldKeepOrdersThroughFailover(String fault) {
-    RivanneClient client = connectClient(ports, MONITORED);
+    RivanneClient client = scenario.connectClient(ports, MONITORED);
     submitOrder(client, "monitored");
 
     switch (fault) {
@@ -105,7 +105,7 @@ class ControlScenarioTest {
       default -> {
         client.close();
         scenario.runFor(GRACE_PERIOD.dividedBy(2));
-        connectClient(ports.reversed(), MONITORED);
+        scenario.connectClient(ports.reversed(), MONITORED);
       }
     }
 
@@ -116,11 +116,11 @@ class ControlScenarioTest {
   @ParameterizedTest
   @CsvSource({"false, 20", "true, 20", "true, 2"})
   void shouldContinueTheGracePeriodUnderANewLeader(boolean restartNodes, int secondPeriodS) {
-    RivanneClient first = connectClient(ports, createMonitoredOptions(20));
+    RivanneClient first = scenario.connectClient(ports, createMonitoredOptions(20));
     submitOrder(first, "monitored");
     first.close();
     scenario.runFor(Duration.ofSeconds(15));
-    RivanneClient second = connectClient(ports, createMonitoredOptions(secondPeriodS));
+    RivanneClient second = scenario.connectClient(ports, createMonitoredOptions(secondPeriodS));
     scenario.runFor(Duration.ofSeconds(1));
     second.close();
     scenario.runFor(Duration.ofSeconds(12));
@@ -169,7 +169,7 @@ class ControlScenarioTest {
   void shouldCountTheLinkThatAControlCommandClosesAsSilent() {
     var shortPeriod = new CancelOnDisconnect(Duration.ofMillis(100), "desk");
     submitOrder(
-        connectClient(
+        scenario.connectClient(
             ports.subList(0, 1), ClientOptions.DEFAULT.withCancelOnDisconnect(shortPeriod)),
         "monitored");
 
@@ -187,7 +187,7 @@ class ControlScenarioTest {
     var shortPeriod = new CancelOnDisconnect(Duration.ofMillis(1), "desk");
     ClientOptions options = ClientOptions.DEFAULT.withHeartbeatTimeout(Duration.ofSeconds(10));
     RivanneClient client =
-        connectClient(ports.subList(0, 1), options.withCancelOnDisconnect(shortPeriod));
+        scenario.connectClient(ports.subList(0, 1), options.withCancelOnDisconnect(shortPeriod));
     submitOrder(client, "monitored");
     gateways.getFirst().getHost().pauseProcess();
     setMaxRate(5);
@@ -212,10 +212,10 @@ class ControlScenarioTest {
         network.blockTraffic(gateways.getFirst().getId(), node.getId());
       }
     }
-    connectClient(ports.subList(0, 1), createMonitoredOptions(1)).close();
+    scenario.connectClient(ports.subList(0, 1), createMonitoredOptions(1)).close();
     scenario.runFor(Duration.ofMillis(logonIntervalMs));
     RivanneClient later =
-        connectClient(List.of(ports.get(laterGateway)), createMonitoredOptions(20));
+        scenario.connectClient(List.of(ports.get(laterGateway)), createMonitoredOptions(20));
     scenario.runFor(Duration.ofSeconds(1));
     if (laterGateway == 0) {
       scenario.cluster.getNodes(Role.MATCHING).forEach(node -> node.getHost().resumeProcess());
@@ -253,7 +253,7 @@ class ControlScenarioTest {
   void shouldEndTheGracePeriodOnlyIfAResumedGatewayStillHasTheSession(
       boolean closeClient, int pauseMs, OrderStatus expectedStatus) {
     ClientOptions options = createMonitoredOptions(20).withHeartbeatTimeout(Duration.ofMinutes(1));
-    RivanneClient client = connectClient(ports.subList(0, 1), options);
+    RivanneClient client = scenario.connectClient(ports.subList(0, 1), options);
     submitOrder(client, "monitored");
     gateways.getFirst().getHost().pauseProcess();
     if (closeClient) {
@@ -271,7 +271,7 @@ class ControlScenarioTest {
 
   @Test
   void shouldRememberSessionsAndAdditionsWhenEveryNodeRestarts() {
-    RivanneClient client = connectClient(ports, MONITORED);
+    RivanneClient client = scenario.connectClient(ports, MONITORED);
     submitOrder(client, "monitored");
 
     scenario.cluster.getNodes().forEach(SimulatedNode::killProcess);
@@ -281,7 +281,8 @@ class ControlScenarioTest {
     scenario.run.schedule(
         Duration.ofSeconds(3),
         () -> scenario.cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::restartProcess));
-    RivanneClient newClient = connectClient(ports, ClientOptions.DEFAULT.withRetryRefusals(true));
+    RivanneClient newClient =
+        scenario.connectClient(ports, ClientOptions.DEFAULT.withRetryRefusals(true));
 
     assertThat(submitOrder(newClient, "unmonitored")).isEqualTo(Reason.NONE);
     scenario.runFor(Duration.ofSeconds(10));
@@ -324,7 +325,7 @@ class ControlScenarioTest {
 
   @Test
   void shouldLimitTheRateOfAFirmAcrossItsConnections() {
-    RivanneClient second = connectClient(ports.subList(1, 2), ClientOptions.DEFAULT);
+    RivanneClient second = scenario.connectClient(ports.subList(1, 2), ClientOptions.DEFAULT);
     setMaxRate(5);
 
     assertThat(submitBurst(observer, "first"))
@@ -368,7 +369,7 @@ class ControlScenarioTest {
   @CsvSource({"5, 5, 950, 1050", "5, 1000000, 950, 1050", "25, 25, 800, 800"})
   void shouldLimitTheRateOfAFirmAcrossGateways(
       int firstIntervalMs, int secondIntervalMs, long minAdmittedCount, long maxAdmittedCount) {
-    RivanneClient first = connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
+    RivanneClient first = scenario.connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
     setMaxRate(100);
     List<CompletableFuture<Result>> results = new ArrayList<>();
 
@@ -439,7 +440,7 @@ class ControlScenarioTest {
   @ParameterizedTest
   @CsvSource({"none, 1200", "partition, 10", "one-way partition, 1200", "partition, 1200"})
   void shouldKeepTheAverageRateThroughBurstsAndPartitions(String fault, int intervalMs) {
-    RivanneClient first = connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
+    RivanneClient first = scenario.connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
     setMaxRate(30);
     int firstHostId = gateways.get(0).getHost().getHostId();
     int secondHostId = gateways.get(1).getHost().getHostId();
@@ -465,7 +466,7 @@ class ControlScenarioTest {
 
   @Test
   void shouldAdmitOneBurstOnEachGatewayAndThenWaitUntilTheRateCoversBoth() {
-    RivanneClient first = connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
+    RivanneClient first = scenario.connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
     setMaxRate(5);
     List<CompletableFuture<Result>> results = new ArrayList<>();
 
@@ -494,7 +495,9 @@ class ControlScenarioTest {
     gateways.getFirst().getHost().resumeProcess();
     scenario.runFor(Duration.ofMillis(500));
 
-    assertThat(submitBurst(connectClient(ports.subList(0, 1), ClientOptions.DEFAULT), "resumed"))
+    assertThat(
+            submitBurst(
+                scenario.connectClient(ports.subList(0, 1), ClientOptions.DEFAULT), "resumed"))
         .doesNotContainKey(Reason.RATE_LIMITED);
   }
 
@@ -505,7 +508,8 @@ class ControlScenarioTest {
 
   private RivanneClient connectToGateway(int gatewayIndex, int gracePeriodS) {
     RivanneClient client =
-        connectClient(List.of(ports.get(gatewayIndex)), createMonitoredOptions(gracePeriodS));
+        scenario.connectClient(
+            List.of(ports.get(gatewayIndex)), createMonitoredOptions(gracePeriodS));
     submitOrder(client, "monitored");
     scenario.runFor(Duration.ofSeconds(1));
     return client;
@@ -535,13 +539,6 @@ class ControlScenarioTest {
         venue.submitCommand(
             new SetFirmControl(FirmSet.of(firm), FirmControl.MAX_ORDER_RATE, rate)));
     scenario.runFor(Duration.ofMillis(100));
-  }
-
-  private RivanneClient connectClient(
-      List<Endpoint.ClientPort> gatewayPorts, ClientOptions options) {
-    EventLoop loop = scenario.cluster.startClientHost().getEventLoop(0);
-    return scenario.awaitResult(
-        RivanneClient.connect(loop, gatewayPorts, SimulatedCluster.TOKEN, options));
   }
 
   private Map<Reason, Long> submitBurst(RivanneClient client, String idPrefix) {

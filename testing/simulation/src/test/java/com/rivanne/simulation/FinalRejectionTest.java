@@ -14,7 +14,6 @@ import com.rivanne.cluster.control.Listing;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
-import com.rivanne.transport.EventLoop;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +36,7 @@ class FinalRejectionTest {
 
   @Test
   void shouldRejectARetryOfAnotherClientAfterARestartAndTheAddition() {
-    RivanneClient first = connectClient();
+    RivanneClient first = scenario.connectClient(ClientOptions.DEFAULT);
     MassCancel massCancel = MassCancel.forFirm(1, "all").withInstrument(SYMBOL);
     assertThat(getReason(first, createOrder(1, "a"))).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
     assertThat(getReason(first, createOrder(1, "lower").withInstrument("added")))
@@ -50,7 +49,7 @@ class FinalRejectionTest {
 
     scenario.awaitResult(addInstrument(0));
 
-    RivanneClient second = connectClient();
+    RivanneClient second = scenario.connectClient(ClientOptions.DEFAULT);
     assertThat(getReason(second, createOrder(1, "a"))).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
     assertThat(getReason(second, createOrder(1, "lower"))).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
     assertThat(scenario.awaitResult(second.cancelOrders(massCancel)).reason())
@@ -61,7 +60,10 @@ class FinalRejectionTest {
 
   @Test
   void shouldRepeatEveryResultOfRequestsThatRaceWithTheAddition() {
-    List<RivanneClient> clients = List.of(connectClient(), connectClient());
+    List<RivanneClient> clients =
+        List.of(
+            scenario.connectClient(ClientOptions.DEFAULT),
+            scenario.connectClient(ClientOptions.DEFAULT));
     List<CompletableFuture<Result>> futures = new ArrayList<>();
     CompletableFuture<Listing> addition = new CompletableFuture<>();
     for (int index = 0; !addition.isDone() || index < 200; index++) {
@@ -86,7 +88,7 @@ class FinalRejectionTest {
     int quota = 256;
     int firmCount = RejectionPage.MAX_COUNT / quota + 1;
     scenario.awaitResult(venue.extendListing(_ -> new Listing(firmCount, List.of())));
-    RivanneClient client = connectClient();
+    RivanneClient client = scenario.connectClient(ClientOptions.DEFAULT);
     for (int index = 0; index < firmCount * quota; index++) {
       assertThat(getReason(client, createOrder(1 + index / quota, "id" + index % quota)))
           .isEqualTo(Reason.UNKNOWN_INSTRUMENT);
@@ -107,16 +109,6 @@ class FinalRejectionTest {
     assertThat(lastShard).as("the instrument's shard is not shard 0").isPositive();
     return venue.extendListing(
         _ -> new Listing(firmCount, List.of(new InstrumentConfig(id, SYMBOL, 100, lastShard))));
-  }
-
-  private RivanneClient connectClient() {
-    EventLoop loop = scenario.cluster.startClientHost().getEventLoop(0);
-    return scenario.awaitResult(
-        RivanneClient.connect(
-            loop,
-            scenario.cluster.getClientPorts(),
-            SimulatedCluster.TOKEN,
-            ClientOptions.DEFAULT));
   }
 
   private Reason getReason(RivanneClient client, Request request) {

@@ -3,9 +3,7 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.client.ClientOptions;
 import com.rivanne.client.MassCancel;
-import com.rivanne.client.RivanneClient;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.protocol.Reason;
 import java.time.Duration;
@@ -88,14 +86,7 @@ class FixDelayedOriginalTest extends FixScenario {
   }
 
   private void cancelAllWithJavaClient() {
-    var client =
-        RivanneClient.connect(
-            cluster.startClientHost().getEventLoop(0),
-            cluster.getClientPorts(),
-            SimulatedCluster.TOKEN,
-            ClientOptions.DEFAULT);
-    waitUntil(client::isDone);
-    var result = client.join().cancelOrders(MassCancel.forFirm(1, "m"));
+    var result = connectJavaClient().cancelOrders(MassCancel.forFirm(1, "m"));
     waitUntil(result::isDone);
     assertThat(result.join().reason()).isEqualTo(Reason.NONE);
   }

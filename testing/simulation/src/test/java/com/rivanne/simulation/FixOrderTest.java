@@ -3,9 +3,7 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.client.ClientOptions;
 import com.rivanne.client.OrderQuery;
-import com.rivanne.client.RivanneClient;
 import com.rivanne.cluster.Role;
 import com.rivanne.protocol.OrderStatus;
 import java.io.IOException;
@@ -416,14 +414,7 @@ class FixOrderTest extends FixScenario {
     for (var session : List.of(buyer, logOn("LATE", "RIVANNE-DROPCOPY", Map.of(7001, "1")))) {
       assertAnswers(session, "35=H|11=a|" + BUY, "150=I|39=" + ordStatus);
     }
-    var client =
-        RivanneClient.connect(
-            cluster.startClientHost().getEventLoop(0),
-            cluster.getClientPorts(),
-            SimulatedCluster.TOKEN,
-            ClientOptions.DEFAULT);
-    waitUntil(client::isDone);
-    var matches = client.join().queryOrders(OrderQuery.ofClientOrderId(1, "a"));
+    var matches = connectJavaClient().queryOrders(OrderQuery.ofClientOrderId(1, "a"));
     waitUntil(matches::isDone);
     assertThat(matches.join()).singleElement().returns(status, match -> match.status());
   }

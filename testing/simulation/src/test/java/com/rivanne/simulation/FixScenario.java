@@ -3,6 +3,8 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.RivanneClient;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.LedgerClient;
@@ -60,6 +62,15 @@ abstract class FixScenario {
     initiators.add(new SimulatedInitiator(run, cluster, sender, target));
     initiators.getLast().logonFields.putAll(fields);
     return initiators.getLast();
+  }
+
+  RivanneClient connectJavaClient() {
+    var loop = cluster.startClientHost().getEventLoop(0);
+    var client =
+        RivanneClient.connect(
+            loop, cluster.getClientPorts(), SimulatedCluster.TOKEN, ClientOptions.DEFAULT);
+    waitUntil(client::isDone);
+    return client.join();
   }
 
   SimulatedInitiator logOn(String sender, String target, Map<Integer, String> fields) {

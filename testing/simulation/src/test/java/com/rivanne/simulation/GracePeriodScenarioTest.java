@@ -13,7 +13,6 @@ import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import com.rivanne.testkit.SimulatedNetwork;
-import com.rivanne.transport.EventLoop;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -266,10 +265,8 @@ class GracePeriodScenarioTest {
   }
 
   private RivanneClient connectClient(int gatewayIndex, ClientOptions options) {
-    EventLoop loop = scenario.cluster.startClientHost().getEventLoop(0);
-    var ports = List.of(scenario.cluster.getClientPorts().get(gatewayIndex));
-    return scenario.awaitResult(
-        RivanneClient.connect(loop, ports, SimulatedCluster.TOKEN, options));
+    return scenario.connectClient(
+        List.of(scenario.cluster.getClientPorts().get(gatewayIndex)), options);
   }
 
   private RivanneClient connectAndSubmitOrder(int gracePeriodS) {

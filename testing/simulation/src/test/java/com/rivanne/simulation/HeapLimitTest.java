@@ -54,13 +54,7 @@ class HeapLimitTest {
     scenario.stopWorkload();
     int id = scenario.cluster.getConfig().instruments().size();
     addInstruments(List.of(new InstrumentConfig(id, SYMBOL, 100, 0)));
-    client =
-        scenario.awaitResult(
-            RivanneClient.connect(
-                scenario.cluster.startClientHost().getEventLoop(0),
-                scenario.cluster.getClientPorts(),
-                SimulatedCluster.TOKEN,
-                ClientOptions.DEFAULT));
+    client = scenario.connectClient(ClientOptions.DEFAULT);
     scenario
         .cluster
         .getNodes(Role.MATCHING)

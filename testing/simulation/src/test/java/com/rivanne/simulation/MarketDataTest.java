@@ -110,12 +110,7 @@ class MarketDataTest {
 
   @Test
   void shouldNotGiveANewSubscriptionTheTradesOfAnEndedOne() {
-    awaitResult(reader.subscribeMarketData(List.of(SYMBOL), new MarketDataListener() {}));
-    run.simulator().runFor(Duration.ofSeconds(2));
-    readerHost.pauseProcess();
-    var _ = reader.subscribeMarketData(List.of(), new MarketDataListener() {});
-    var _ = reader.subscribeMarketData(List.of(SYMBOL), listener);
-    executeTrades(1000);
+    resubscribeWhilePausedAndTrade();
     readerHost.resumeProcess();
     run.simulator().runFor(Duration.ofSeconds(2));
     executeTrades(1);
@@ -149,12 +144,7 @@ class MarketDataTest {
 
   @Test
   void shouldNotResumeEndedSubscriptionAfterReconnect() {
-    awaitResult(reader.subscribeMarketData(List.of(SYMBOL), new MarketDataListener() {}));
-    run.simulator().runFor(Duration.ofSeconds(2));
-    readerHost.pauseProcess();
-    var _ = reader.subscribeMarketData(List.of(), new MarketDataListener() {});
-    var _ = reader.subscribeMarketData(List.of(SYMBOL), listener);
-    executeTrades(1000);
+    resubscribeWhilePausedAndTrade();
     // The reader gets frames of the ended subscription, and none of the new one.
     listGateways().forEach(SimulatedHost::pauseProcess);
     readerHost.resumeProcess();
@@ -233,5 +223,14 @@ class MarketDataTest {
   private <T> T awaitResult(CompletableFuture<T> future) {
     run.simulator().runUntil(future::isDone, Duration.ofMinutes(2));
     return future.join();
+  }
+
+  private void resubscribeWhilePausedAndTrade() {
+    awaitResult(reader.subscribeMarketData(List.of(SYMBOL), new MarketDataListener() {}));
+    run.simulator().runFor(Duration.ofSeconds(2));
+    readerHost.pauseProcess();
+    var _ = reader.subscribeMarketData(List.of(), new MarketDataListener() {});
+    var _ = reader.subscribeMarketData(List.of(SYMBOL), listener);
+    executeTrades(1000);
   }
 }

@@ -7,10 +7,6 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
-import com.rivanne.protocol.Action;
-import com.rivanne.protocol.SelfTradePrevention;
-import com.rivanne.protocol.Side;
-import com.rivanne.protocol.TimeInForce;
 import com.rivanne.simulation.history.Request;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
@@ -107,16 +103,7 @@ class MixedBuildsTest {
 
   private Request createLowestBid() {
     long tickSize = scenario.cluster.getConfig().instruments().getFirst().tickSize();
-    return new Request(
-        new Request.Key(1, 0, "lowest-bid"),
-        Action.NEW,
-        "",
-        Side.BUY,
-        TimeInForce.IOC,
-        false,
-        SelfTradePrevention.NONE,
-        tickSize,
-        1);
+    return Request.createIocBuy(new Request.Key(1, 0, "lowest-bid"), tickSize);
   }
 
   private static SnapshotStore openStore(SimulatedNode node) {

@@ -144,11 +144,6 @@ class OrderListTest {
   }
 
   private RivanneClient connectClient() {
-    return scenario.awaitResult(
-        RivanneClient.connect(
-            scenario.cluster.startClientHost().getEventLoop(0),
-            scenario.cluster.getClientPorts(),
-            SimulatedCluster.TOKEN,
-            ClientOptions.DEFAULT.withRetryRefusals(true)));
+    return scenario.connectClient(ClientOptions.DEFAULT.withRetryRefusals(true));
   }
 }

@@ -7,6 +7,7 @@ import com.rivanne.audit.Audit;
 import com.rivanne.audit.AuditReport;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ReportCursor;
+import com.rivanne.client.RivanneClient;
 import com.rivanne.client.SessionGroup;
 import com.rivanne.client.SessionListener;
 import com.rivanne.cluster.credential.Credential;
@@ -26,6 +27,7 @@ import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.Subscription;
 import com.rivanne.testkit.Simulator;
 import com.rivanne.testkit.disk.MemoryDisk;
+import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +94,16 @@ final class Scenario {
     awaitResult(client.submitChange(new CredentialChange(credential, false)));
     assertThat(awaitResult(client.refreshGateways())).isEmpty();
     return name;
+  }
+
+  /** Connects a Java client on a new host, to any gateway. */
+  RivanneClient connectClient(ClientOptions options) {
+    return connectClient(cluster.getClientPorts(), options);
+  }
+
+  RivanneClient connectClient(List<Endpoint.ClientPort> ports, ClientOptions options) {
+    EventLoop loop = cluster.startClientHost().getEventLoop(0);
+    return awaitResult(RivanneClient.connect(loop, ports, SimulatedCluster.TOKEN, options));
   }
 
   /** Returns the logon of a new session on {@code gateway}, unless {@code timeout} expires. */

@@ -20,44 +20,19 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The examples of docs/firms/auctions.md through each kind of client. Each test has its own symbol.
  */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class AuctionTest {
-  private Path directory;
-  private SplitCluster cluster;
+class AuctionTest extends SplitClusterFixture {
   private int symbolCount;
-
-  @BeforeAll
-  void startCluster(@TempDir Path temporaryDirectory) throws Exception {
-    directory = temporaryDirectory;
-    cluster = new SplitCluster(directory);
-    cluster.startNodes();
-    cluster.waitUntilHealthy();
-  }
-
-  @AfterAll
-  void auditAndStopCluster() {
-    try {
-      cluster.commands.assertAuditPasses();
-    } finally {
-      cluster.close();
-    }
-  }
 
   @ParameterizedTest
   @CsvSource({
@@ -317,10 +292,6 @@ class AuctionTest {
 
   private List<CsvRow> readFills(String symbol) throws IOException {
     return runCommand("fills --format csv --instrument", symbol).parseCsv();
-  }
-
-  private CommandOutput runCommand(String command, Object... arguments) {
-    return cluster.commands.runInProcess(command, arguments).assertSuccess();
   }
 
   private static final class MarketRecorder implements MarketDataListener, ReportListener {

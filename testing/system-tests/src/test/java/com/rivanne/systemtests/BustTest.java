@@ -27,42 +27,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.commons.io.function.Uncheck;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Busts through each kind of client, on real processes. Each test has its own firms and symbol. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class BustTest {
+class BustTest extends SplitClusterFixture {
   private static final String REASON = "=1+1, \"fat finger\" <b>\u20ac</b>";
-
-  private Path directory;
-  private SplitCluster cluster;
-
-  @BeforeAll
-  void startCluster(@TempDir Path temporaryDirectory) throws Exception {
-    directory = temporaryDirectory;
-    cluster = new SplitCluster(directory);
-    cluster.startNodes();
-    cluster.waitUntilHealthy();
-  }
-
-  @AfterAll
-  void auditAndStopCluster() {
-    try {
-      cluster.commands.assertAuditPasses();
-    } finally {
-      cluster.close();
-    }
-  }
 
   @Test
   void shouldSettleTheReversalOnceInALaterEpoch() throws IOException {
@@ -319,10 +294,6 @@ class BustTest {
 
   private List<CsvRow> readRows(String command) {
     return Uncheck.get(() -> runCommand(command + " --format csv").parseCsv());
-  }
-
-  private CommandOutput runCommand(String command, Object... arguments) {
-    return cluster.commands.runInProcess(command, arguments).assertSuccess();
   }
 
   private static final class EventRecorder implements MarketDataListener, ReportListener {

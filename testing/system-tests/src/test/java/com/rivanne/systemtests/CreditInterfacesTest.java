@@ -13,36 +13,12 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Credit limits through each kind of client. Each test has its own firm. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class CreditInterfacesTest {
-  private Path directory;
-  private SplitCluster cluster;
-
-  @BeforeAll
-  void startCluster(@TempDir Path temporaryDirectory) throws Exception {
-    directory = temporaryDirectory;
-    cluster = new SplitCluster(directory);
-    cluster.startNodes();
-    cluster.waitUntilHealthy();
-  }
-
-  @AfterAll
-  void auditAndStopCluster() {
-    try {
-      cluster.commands.assertAuditPasses();
-    } finally {
-      cluster.close();
-    }
-  }
+class CreditInterfacesTest extends SplitClusterFixture {
 
   @Test
   void shouldLimitAFirmThatHasTradedAndPrintItsBoundAndUsage() throws IOException {
@@ -188,9 +164,5 @@ class CreditInterfacesTest {
     return runCommand(
             "replay --timeout 120", UpFixture.writeOrderFile(directory, String.join("\n", rows)))
         .parseCsv();
-  }
-
-  private CommandOutput runCommand(String command, Object... arguments) {
-    return cluster.commands.runInProcess(command, arguments).assertSuccess();
   }
 }

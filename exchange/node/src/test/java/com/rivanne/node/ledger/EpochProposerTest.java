@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
 class EpochProposerTest {
@@ -26,17 +27,7 @@ class EpochProposerTest {
   void shouldProposeLargeEpochWithoutTheBacklogThatCausesHandover() {
     Simulator simulator = new Simulator(1);
     EventLoop loop = simulator.startClient(1).getEventLoop(0);
-    var context =
-        new LedgerContext(
-            loop,
-            Runnable::run,
-            List.of(),
-            null,
-            null,
-            LedgerConfig.DEFAULT,
-            List.of(),
-            new UUID(0, 1),
-            null);
+    LedgerContext context = createContext(loop, List.of());
     EpochProposer proposer = new EpochProposer(createLeader(), 0);
 
     EpochBuild build = new EpochBuild(context, 1, proposer::proposeEntries);
@@ -57,17 +48,7 @@ class EpochProposerTest {
     Simulator simulator = new Simulator(1);
     EventLoop loop = simulator.startClient(1).getEventLoop(0);
     List<Runnable> buildTasks = new ArrayList<>();
-    var context =
-        new LedgerContext(
-            loop,
-            Runnable::run,
-            List.of(buildTasks::add),
-            null,
-            null,
-            LedgerConfig.DEFAULT,
-            List.of(),
-            new UUID(0, 1),
-            null);
+    LedgerContext context = createContext(loop, List.of(buildTasks::add));
     EpochProposer proposer = new EpochProposer(createLeader(), 0);
     EpochBuild build = new EpochBuild(context, 1, proposer::proposeEntries);
     Partition slowPartition =
@@ -104,5 +85,18 @@ class EpochProposerTest {
               entries.add((byte[]) arguments[0]);
               return (long) entries.size();
             });
+  }
+
+  private static LedgerContext createContext(EventLoop loop, List<Executor> builders) {
+    return new LedgerContext(
+        loop,
+        Runnable::run,
+        builders,
+        null,
+        null,
+        LedgerConfig.DEFAULT,
+        List.of(),
+        new UUID(0, 1),
+        null);
   }
 }

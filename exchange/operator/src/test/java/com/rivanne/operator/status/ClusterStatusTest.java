@@ -9,6 +9,7 @@ import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
 import com.rivanne.cluster.status.NodeStatus;
+import com.rivanne.clustertestkit.NodeStatusBuilder;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.replicationapi.Compatibility;
@@ -246,46 +247,19 @@ class ClusterStatusTest {
       }
     }
     ByteWriter frame = new ByteWriter();
-    new NodeStatus(
-            1,
-            2,
-            true,
-            false,
-            0,
-            List.of(groups),
-            storedGroupIds,
-            List.of(),
-            false,
-            uptimeMs,
-            activity,
-            List.of(),
-            /* spaceLow= */ false,
-            false,
-            downloadExceedsSpace,
-            false)
-        .writeTo(frame);
+    var status = new NodeStatusBuilder(2, activity);
+    status.groups = List.of(groups);
+    status.storedGroupIds = storedGroupIds;
+    status.uptimeMs = uptimeMs;
+    status.downloadExceedsSpace = downloadExceedsSpace;
+    status.build().writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));
   }
 
   private static NodeStatus createStartingNode() {
-    Activity activity = new Activity(CONFIG.getShardCount());
-    return new NodeStatus(
-        1,
-        2,
-        false,
-        false,
-        0,
-        List.of(),
-        List.of(),
-        List.of(),
-        false,
-        0,
-        activity,
-        List.of(),
-        /* spaceLow= */ false,
-        false,
-        /* downloadExceedsSpace= */ false,
-        false);
+    var status = new NodeStatusBuilder(2, new Activity(CONFIG.getShardCount()));
+    status.started = false;
+    return status.build();
   }
 
   private ClusterStatus createStatus() {

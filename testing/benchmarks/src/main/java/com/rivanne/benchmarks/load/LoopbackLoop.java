@@ -2,13 +2,13 @@ package com.rivanne.benchmarks.load;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.testkit.BufferedConnection;
 import com.rivanne.transport.Acceptor;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.FrameDecoder;
-import com.rivanne.transport.FrameEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -121,9 +121,9 @@ final class LoopbackLoop implements EventLoop {
     Link peer = client.peer;
     if (peer != null) {
       ByteWriter output = new ByteWriter();
-      output.writeBytes(peer.encoder.getArray(), 0, peer.encoder.getLength());
+      output.writeBytes(peer.output.getArray(), 0, peer.output.getLength());
       serverOutput.add(output.toByteArray());
-      peer.encoder.clear();
+      peer.output.clear();
       deliverBytes(client, output.getArray(), output.getLength());
     } else {
       byte[] bytes = serverOutput.remove();
@@ -133,9 +133,9 @@ final class LoopbackLoop implements EventLoop {
     runAll(client.tasksBeforeWrite);
     runAll(deferredTasks);
     if (peer != null) {
-      deliverBytes(peer, client.encoder.getArray(), client.encoder.getLength());
+      deliverBytes(peer, client.output.getArray(), client.output.getLength());
     }
-    client.encoder.clear();
+    client.output.clear();
   }
 
   private void deliverBytes(Link target, byte[] bytes, int length) {
@@ -187,40 +187,15 @@ final class LoopbackLoop implements EventLoop {
     }
   }
 
-  private static final class Link implements Connection {
-    final FrameEncoder encoder = new FrameEncoder(BUFFER_BYTES);
+  private static final class Link extends BufferedConnection {
     final Queue<Runnable> tasksBeforeWrite = new ArrayDeque<>();
     ConnectionHandler handler = (_, _) -> {};
     @Nullable Link peer;
     boolean closed;
 
-    @Override
-    public int getPeerNodeId() {
-      return NO_NODE;
+    Link() {
+      super(BUFFER_BYTES);
     }
-
-    @Override
-    public ByteWriter beginFrame() {
-      return encoder.beginFrame();
-    }
-
-    @Override
-    public ByteWriter beginOrExtendFrame(long header) {
-      return encoder.beginOrExtendFrame(header);
-    }
-
-    @Override
-    public void endFrame() {
-      encoder.endFrame();
-    }
-
-    @Override
-    public long getQueuedBytes() {
-      return encoder.getLength();
-    }
-
-    @Override
-    public void setReadingEnabled(boolean enabled) {}
 
     @Override
     public void close() {

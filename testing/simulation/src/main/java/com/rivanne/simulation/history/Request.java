@@ -23,6 +23,12 @@ public record Request(
   /** What identifies a request for duplicate detection. */
   public record Key(int firm, int instrumentId, String clientOrderId) {}
 
+  /** Returns an immediate-or-cancel order to buy a quantity of 1. */
+  public static Request createIocBuy(Key key, long price) {
+    return new Request(
+        key, Action.NEW, "", Side.BUY, TimeInForce.IOC, false, SelfTradePrevention.NONE, price, 1);
+  }
+
   public OrderRequest toOrderRequest() {
     OrderRequest request =
         new OrderRequest()

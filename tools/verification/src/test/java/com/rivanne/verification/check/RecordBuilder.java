@@ -172,46 +172,42 @@ final class RecordBuilder {
 
   void reportFill(Request resting, Request aggressor, long quantity, long fillSequence) {
     for (Request order : List.of(resting, aggressor)) {
-      addReport(
-          new Report(
-              ReportKind.FILL,
-              epoch,
-              order.firm(),
-              SYMBOL,
-              order.firm(),
-              order.clientOrderId(),
-              order.side(),
-              resting.price(),
-              quantity,
-              0,
-              fillSequence,
-              order.equals(aggressor),
-              CancelCause.NONE,
-              reportTime));
+      addFill(order, aggressor, resting.price(), quantity, fillSequence);
     }
   }
 
   /** Reports the complete fill of both orders in an auction. */
   void reportAuctionFill(Request buy, Request sell, int price, long fillSequence) {
     for (Request order : List.of(buy, sell)) {
-      addReport(
-          new Report(
-              ReportKind.FILL,
-              epoch,
-              order.firm(),
-              SYMBOL,
-              order.firm(),
-              order.clientOrderId(),
-              order.side(),
-              Prices.toDecimal(price * Prices.UNITS_PER_WHOLE),
-              QUANTITY,
-              0,
-              fillSequence,
-              false,
-              CancelCause.NONE,
-              reportTime,
-              true));
+      addFill(
+          order, null, Prices.toDecimal(price * Prices.UNITS_PER_WHOLE), QUANTITY, fillSequence);
     }
+  }
+
+  /** {@code aggressor} is null for a fill of an auction. */
+  private void addFill(
+      Request order,
+      @Nullable Request aggressor,
+      BigDecimal price,
+      long quantity,
+      long fillSequence) {
+    addReport(
+        new Report(
+            ReportKind.FILL,
+            epoch,
+            order.firm(),
+            SYMBOL,
+            order.firm(),
+            order.clientOrderId(),
+            order.side(),
+            price,
+            quantity,
+            0,
+            fillSequence,
+            order.equals(aggressor),
+            CancelCause.NONE,
+            reportTime,
+            aggressor == null));
   }
 
   /** Records the lifting of {@code restriction}, during which {@code effects} runs. */
