@@ -24,5 +24,21 @@ The written pages have about 49,900 words, without the performance page and the 
 manual is repetition. Very little was: nearly every sentence states a rule or a limit that holds. Reaching 35,000 words needs fewer rules, above all for FIX
 repeats and for client order IDs across days.
 
+## A second reduction
+
+New features brought the manual to 62,400 words, with the reference and the performance page. This pass asked of each paragraph whether its reader needs it for a task.
+
+| Change | Words before and after |
+|---|---|
+| Contributors' pages keep the overview. Rules, thresholds and internal limits go to each package's `package-info.java`, or are deleted where a class had them already. | 12,400, 7,400 |
+| The bit fields, packed layouts and corner cases of the binary protocol go to comments of the schema, which the release archive has. One page lists the reasons, which two pages had. | Protocol and matching: 6,800, 4,800 with the new page |
+| The Java client's corner cases go to its Javadoc, which is published, and the HTTP page leaves the minor routes to `openapi.yaml` | 2,600, 2,200 |
+| Operators' pages keep what to do and what they see. The nodes' mechanics go to Javadoc, and the workload settings to `open.toml`, which the archive now has. | 20,000, 17,600 |
+
+The manual then had about 52,500 words, and the target is still missed. Most of the 10,000 words were moved, not deleted. Two further cuts were rejected.
+The rules of FIX, the limits and the runbook have no owner that a firm or an operator can read without the sources. And the generated reference repeats `--help` on purpose.
+
+## The first tasks
+
 The contributor's task disables the post-only check. `MatchingRulesTest` and `ShardStatePropertiesTest` fail then, but three seeds of the simulation
 pass, so the task does not claim that the simulation checks this rule.

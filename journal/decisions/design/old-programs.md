@@ -13,3 +13,7 @@
 **Option that lost.** A `legacy` package in each module was the plan. But each of these readers is called by its package and uses that package's
 internals: the old block codec uses `Event`, `EventFormat` and `InstrumentSlots`, and the index check uses `Extent` and `BlockSegment`. A move would
 make those public and form a cycle between packages, which `ArchitectureTest` forbids. The name prefix finds the same classes, and the test keeps them private.
+
+**Shared rules.** `LegacyRequestAdmission` first had its own copy of the refusals and of the answers to repeats, so that no later edit could change a replay.
+Both copies stayed equal, and now are one in `Admission`, with three methods for what differs between versions. The stored clusters guard the replay.
+The two legacy block decoders stay separate: they read different formats, and have only the order of their cases in common.

@@ -1,6 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The protocol between a client and a gateway. docs/firms/protocol.md gives the framing, the code
-     tables and the rules of a session. -->
+<!-- The protocol between a client and a gateway. docs/firms/protocol.md gives the framing and the
+     rules of a session, and docs/firms/results.md the reason codes. The comments here give the bit fields,
+     the packed encodings and the corner cases. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.rivanne.protocol.sbe"
                    id="21078" version="2" byteOrder="littleEndian">
   <types>
@@ -31,6 +32,17 @@
     </composite>
   </types>
 
+  <!--
+    - historyId is that of the LogonAccepted under which the client got its cursors and its fill epoch, or 0 if
+      it has none. Each cluster has its own, except that those created before release 0.3.0 start with 0. The
+      gateway accepts positions only on a connection whose Logon names the current ID. Until a restore or
+      recovery, 0 also passes after a list query or a checkpoint swap on that connection. A client that has seen
+      ID 0 and gets another in the answer must reconcile too.
+    - With acceptsClusterId 1, a ClusterIdentity precedes an answer whose history ID is 0. Store its ID with the
+      cursors, and do not use them where it differs. The block may end before this field.
+    - referenceDigest is that of an earlier LogonAccepted, or 0. If it is still current, the answer omits the
+      instruments.
+  -->
   <sbe:message name="Logon" id="1" description="Client: the first message of a connection">
     <field name="streamId" id="1" type="int64" description="Random; kept across reconnects"/>
     <field name="highestFillEpoch" id="2" type="int64" description="0 if no fill was received"/>
@@ -42,6 +54,11 @@
     <data name="token" id="4" type="shortText"/>
   </sbe:message>
 
+  <!--
+    From schema version 2 on, a repeat also lists each known symbol whose tick size has changed; earlier
+    versions get the error UNAVAILABLE instead. The answer to a later Logon can lack or replace an instrument
+    that a gateway took from its file, but that no shard had. Do not send requests for its ID again.
+  -->
   <sbe:message name="LogonAccepted" id="2" description="Gateway: the answer to Logon, and again when firms or instruments are added">
     <field name="referenceDigest" id="1" type="int64" description="Identifies the instrument list; never 0"/>
     <field name="tradingDay" id="2" type="uint16"/>
@@ -65,6 +82,36 @@
     <data name="message" id="2" type="longText"/>
   </sbe:message>
 
+  <!--
+      Request.attributes bits  Values, from 0
+      0-1                      new, cancel, replace, mass cancel
+      2                        buy, sell
+      3                        limit, market (with price 0)
+      4-5                      day, IOC, FOK, at open. At close is 3 with 1 in the extension's tag 3.
+      6                        post-only
+      7                        requires predecessor
+
+      Request.options bits  Values, from 0
+      0-1                   Self-trade prevention: none, cancel incoming, cancel resting, cancel both
+      2                     A cancel or mass cancel covers both sides, or only the side in attributes
+      3                     The request ends with an extension
+      6-7                   The source of tradingDay: the session, the caller, unknown, the transact time
+
+    An extension follows the texts of a Request, or a packed request's IDs. It is a length byte, and then pairs
+    of a tag byte and a LEB128 value, by ascending tag. A value of 0 means absent, and an unknown tag is a
+    protocol violation.
+
+      Tag  Field
+      0    Transact time: when the firm created the request, in microseconds by its own clock. Day source 3
+           needs it, and the shard keeps each firm's highest. A retry may change it.
+      1    Expected order ID, of the order that a cancel or replace names. A retry may add or omit it.
+      2    Resolve only, if 1: the request gets its first result or CANCELLED_BEFORE_ARRIVAL, and never
+           executes. A retry may change it.
+      3    Added to a time in force of 3. A retry keeps it.
+
+    A mass cancel has no original ID, and its Result.orderId is the number of cancelled orders. For every
+    instrument, send one to each shard, with shardWide 1 and the shard in instrumentId.
+  -->
   <sbe:message name="Request" id="5" description="Client: one attempt of a new, cancel, replace or mass cancel">
     <field name="sequence" id="1" type="int64" description="From 1 for each stream and shard"/>
     <field name="clientOrderNumber" id="2" type="int64" description="0 if the ID is text"/>
@@ -82,6 +129,10 @@
     <data name="originalOrderText" id="11" type="shortText"/>
   </sbe:message>
 
+  <!--
+    docs/firms/results.md lists the reasons. A client of schema version 0 or 1 gets an older code instead of
+    each later one: 17 for 23, 5 for 24, 1 for 25, 20 for 26, 17 for 30, 68 for 71.
+  -->
   <sbe:message name="Result" id="6" description="Gateway: the answer to one Request">
     <field name="sequence" id="1" type="int64"/>
     <field name="orderId" id="2" type="int64" description="For a mass cancel, the number of cancelled orders. 0 unless accepted"/>
@@ -102,6 +153,18 @@
     </group>
   </sbe:message>
 
+  <!--
+    - Report.attributes holds the kind in bits 0-2 (accepted, replaced, cancelled, fill, from 0), sell in bit 3,
+      aggressor in bit 4, and the cause of a cancellation in bits 5-7. The cause price_band is 2 there and
+      instrument_changed 4, each together with bit 4. A fill of an auction has bit 5 from schema version 2 on,
+      and neither side has bit 4.
+    - quantity is the traded quantity of a fill, the quantity removed by a cancellation, or else the order's
+      total. fillSequence counts an instrument's fills from 1.
+    - Kind 7 is the bust of a fill, from schema version 2 on. Its remainingQuantity holds the reportSequence of
+      that fill, and it changes no order.
+    - A cancellation carries the ID of the order or of its last replace, not that of the cancel. A replace that
+      ends its order is reported as replaced, with no remaining quantity.
+  -->
   <sbe:message name="Report" id="8" description="Gateway: one event of an order">
     <field name="reportSequence" id="1" type="int64"/>
     <field name="epoch" id="2" type="int64"/>
@@ -136,6 +199,27 @@
     <field name="epoch" id="1" type="int64"/>
   </sbe:message>
 
+  <!--
+    To list a firm's live orders, do this for each shard:
+
+    1. Send a Query without IDs. listShard is the shard plus 1, and the other list fields are 0.
+    2. Apply the matches in order. One with remainingQuantity 0 removes its order, one with details replaces it,
+       and any other sets the remainder of a known order. If listTerm has changed, discard that shard's earlier
+       pages.
+    3. Repeat the query with the answer's list fields, until listScanIndex is -1 and listAfterSequence has
+       reached listThroughSequence.
+
+    The result reflects exactly the reports through listThroughSequence.
+
+    With a positive detailSequence, an accepted order's match has details: its terms, filled quantity and filled
+    value just before the report with that sequence. Use 2^63 - 1 for the latest. Unless that report is of a
+    replace, the totals omit the passive fills since the order's last request, which were all at its price. At
+    the sequence of a bust, the match itself shows the order as it was then. The latest details also give a
+    reportSequence that a subscriber must reach to have every report that the match reflects. If the ID is that
+    of a rejected cancel or replace, a second match is the order that it named, through up to 256 rejected
+    requests. A query by client order ID skips an order that was accepted at or after detailSequence, if an
+    earlier day has used the ID too.
+  -->
   <sbe:message name="Query" id="12" description="Client: looks up an order by either of its IDs">
     <field name="queryId" id="1" type="int64"/>
     <field name="orderId" id="2" type="int64" description="0 to look up by client order ID"/>
@@ -151,6 +235,14 @@
     <data name="clientOrderText" id="6" type="shortText"/>
   </sbe:message>
 
+  <!--
+    - A match's status is 0 live, 1 filled, 2 cancelled or 3 rejected.
+    - A query whose matches exceed 8 MiB fails with CONFLICTING_OPTIONS. Name an instrument, or ask for no
+      details.
+
+    An accepted order's match also has its side, latest price, remainingQuantity, cancelCause and time of
+    acceptance.
+  -->
   <sbe:message name="QueryResult" id="13" description="Gateway: the answer to one Query">
     <field name="queryId" id="1" type="int64"/>
     <field name="reason" id="2" type="uint8" description="0, or why the query has no answer"/>
@@ -187,6 +279,11 @@
     </group>
   </sbe:message>
 
+  <!--
+    Events of a removed instrument can still be in transit. Before you add it again, send a Heartbeat, and
+    ignore its events until the answer. An ID that is missing only in an outdated listing ends the connection
+    with code 4.
+  -->
   <sbe:message name="SubscribeMarketData" id="14" description="Client: selects one shard's instruments">
     <field name="reportSequence" id="1" type="int64" description="Trades start after it; -1 for now"/>
     <field name="shard" id="2" type="uint16"/>
@@ -196,6 +293,36 @@
     </group>
   </sbe:message>
 
+  <!--
+    An event's attributes hold the kind in bits 0-3, and sell in bit 4.
+
+      Kind  Event                          What to do
+      0     Level                          Set the quantity at this side and price
+      1     Trade                          The side is the aggressor's. With bit 5, the trade is of an auction
+                                           and has none.
+      2     Snapshot start                 Discard the book. If price is 1, as it is from release 0.3.0 on,
+                                           quantity is the sequence of the instrument's last trade; any that you
+                                           missed were archived.
+      3     Snapshot level                 As for kind 0
+      4     Snapshot end                   The book is complete, at sequence
+      5     State                          Bits 4-5 are the phase: trading, halted, closed, auction, from 0.
+                                           Bits 6-7 are the auction's type: opening, reopening, volatility,
+                                           closing. Closed with bit 6 is delisted. price and quantity are the
+                                           band's lower and upper price, or 0. A snapshot's start resets it. Not
+                                           sent to a client of schema version 0; version 1 gets closed as
+                                           halted, and auction as trading.
+      6, 7  Indication, buy and then sell  Equal prices other than 0 are the auction's indicative price: the
+                                           lower quantity is its volume, and the difference its surplus.
+                                           Otherwise these are the best bid and offer. It holds until the phase
+                                           changes.
+      8     Opening price                  Of the day's opening auction, or 0
+      9     Closing price                  Bits 4-5 are the source: the closing auction, the last trade, the
+                                           previous close. A price of 0 means that a bust has left none.
+      10    Bust                           The trade with this sequence, price and quantity is reversed
+
+    Kinds 6 to 10 need schema version 2. A snapshot's start resets 6 to 9, and the snapshot repeats those that
+    have a value. An auction removes every level at its start, and restores those that remain after its trades.
+  -->
   <sbe:message name="MarketData" id="15" description="Gateway: trades and price levels of one shard">
     <field name="reportSequence" id="1" type="int64" description="Selected trades through it were sent"/>
     <field name="shard" id="2" type="uint16"/>
@@ -209,6 +336,16 @@
     </group>
   </sbe:message>
 
+  <!--
+    A credential that is issued under a revoked one's name inherits its checkpoints only if it has all of its
+    firms. A shard that needs the space deletes a revoked credential's checkpoints, unless a successor has used
+    them.
+
+    SwapCheckpoint stores its value if expectedVersion is the stored version, which is 0 for an unused name and
+    rises by one with each swap. Version -1 only reads. The answer is the stored value, once a majority has
+    synced the swap. A swap can go unanswered when a leader changes, or beyond the gateway's limits: repeat it,
+    and compare the value to see whether it succeeded.
+  -->
   <sbe:message name="SwapCheckpoint" id="16" description="Client: compare-and-set of a small stored value">
     <field name="expectedVersion" id="1" type="int64" description="-1 to read only"/>
     <data name="name" id="2" type="shortText"/>
@@ -222,10 +359,44 @@
     <data name="value" id="4" type="bytes"/>
   </sbe:message>
 
+  <!--
+    If a client sets bit 7 of Subscribe.topics, as the Java library does, the gateway sends PackedReports and
+    PackedNets. A report then takes about 42 bytes instead of 94. These messages have an empty block, and one or
+    more elements follow to the end of the frame.
+
+      Bytes of a packed report  Content
+      1                         Bits 0-6: the element's length, with this byte. Bit 7: it ends with a time,
+                                which needs schema version 1 in the header of Subscribe.
+      1, 2, 4                   attributes, instrumentId, firm
+      3                         The lengths, less one, of the next eight integers: 3 bits each, from bit 0
+      1 to 8 each               reportSequence, epoch, orderId, price, quantity, remainingQuantity,
+                                fillSequence, clientOrderNumber, without their high zero bytes
+      The rest                  clientOrderText
+      7, if bit 7 is set        time
+
+    After a connection's first PackedRequests, its results may come as elements of PackedReports. Such an
+    element has a zero byte, reason (1 byte), tradingDay (2), shard (2), sequence (6) and orderId (8).
+  -->
   <sbe:message name="PackedReports" id="18" description="Gateway: packed Reports and Results follow, to the end of the frame"/>
 
+  <!--
+    A packed net is four LEB128 varints: epoch, firm, asset plus one, and the change in zigzag encoding. A
+    change beyond 64 bits comes as a Net.
+  -->
   <sbe:message name="PackedNets" id="19" description="Gateway: packed Nets follow, to the end of the frame"/>
 
+  <!--
+    A client may send PackedRequests, as the Java library does. A request then takes 32 bytes instead of 65. One
+    whose values do not fit, or that is shard-wide, goes as a Request.
+
+      Bits of a packed request         Content
+      8, 8, 16, 32                     attributes, options, tradingDay, firm
+      16, 48                           instrumentId, sequence
+      30, 34                           quantity, price
+      64                               clientOrderNumber, or the negated length of the clientOrderText that
+                                       follows
+      64, only in a cancel or replace  The original ID, in the same form
+  -->
   <sbe:message name="PackedRequests" id="20" sinceVersion="1" description="Client: packed Requests follow, to the end of the frame"/>
 
   <sbe:message name="ClusterIdentity" id="21" sinceVersion="1" description="Gateway: precedes a LogonAccepted with history ID 0, if Logon accepts it">
@@ -243,11 +414,19 @@
     <data name="symbol" id="8" type="shortText" description="Empty with an instrumentId"/>
   </sbe:message>
 
+  <!--
+    A relay for another client, such as the FIX server, can send Presence on a connection with
+    cancel-on-disconnect. After unverified, its frames stop no running period. After absent, it does not count
+    as a connection, as of absentMs earlier. present ends both.
+  -->
   <sbe:message name="Presence" id="23" sinceVersion="1" description="Client: what a relay with cancel-on-disconnect knows of its own client. It has no answer">
     <field name="state" id="1" type="uint8" description="0 present, 1 unverified, 2 absent"/>
     <field name="absentMs" id="2" type="uint16" description="If absent, the time since the disconnect; at most 60,000"/>
   </sbe:message>
 
+  <!--
+    Ignore a list whose revision is not above that of the last.
+  -->
   <sbe:message name="GatewayList" id="24" sinceVersion="2" description="Gateway: follows LogonAccepted, and is repeated when gateways are added or removed">
     <field name="revision" id="1" type="int32" description="A list with a lower one is outdated"/>
     <group name="gateways" id="2">

@@ -26,5 +26,50 @@
  * answers. A session adopts the corrected listing at its next logon, once the shards have confirmed
  * it. Pending requests for the removed instrument get a non-final result. Its market data resumes
  * once the symbol is listed again.
+ *
+ * <h2>Unlisted instruments and firms</h2>
+ *
+ * <p>A gateway can learn of an added instrument or firm late. So if a request names one that the
+ * client does not know, the client first asks the venue to confirm its list, or to store the
+ * rejection. The request waits meanwhile. So does a later mass cancel of all instruments, and every
+ * request after that mass cancel. {@code confirmListing()} asks for the confirmation directly.
+ *
+ * <p>{@code setSymbolResolver} lets requests spell symbols differently, such as in lower case. It
+ * also applies to the confirmed list.
+ *
+ * <h2>Stored cursors</h2>
+ *
+ * <p>A cursor of release 0.2.0 or earlier names no cluster, and is refused until you call {@code
+ * ReportCursor.withOrigin} with the {@code cluster_id} of the cluster that produced it.
+ *
+ * <h2>Timeouts and limits</h2>
+ *
+ * <ul>
+ *   <li>{@code requestTimeout} also bounds the first connect. With {@code strictOrder}, it starts
+ *       again whenever an earlier request is decided.
+ *   <li>A gateway answers within 5 s, unless the shard is still answering earlier requests.
+ *   <li>Cancels may exceed {@code maxPendingPerShard} by a quarter. If it is above 16,384, the
+ *       further requests wait in the client.
+ *   <li>A heartbeat follows a silence of a quarter of {@code heartbeatTimeout}, or of half while
+ *       nothing is pending.
+ * </ul>
+ *
+ * <h2>Added and removed gateways</h2>
+ *
+ * <p>A session learns of added and removed gateways, and an added one becomes the preferred gateway
+ * of an equal share of the sessions. If the credential's {@code gateways} lists only some of the
+ * cluster's, the session uses those and the ones added later; if it also lists an unknown one, it
+ * uses all. A session that knows no gateway by its advertised address, as behind a proxy, or whose
+ * group is from {@code SessionGroup.createWithFixedGateways}, keeps its list. The credential file
+ * is never rewritten.
+ *
+ * <h2>The allocation-free API</h2>
+ *
+ * <p>A request for an unlisted ID waits as one for an unlisted symbol does. Requests submitted
+ * during one loop iteration leave in one write. The sessions of a busy loop write in turn, and
+ * {@code ClientSession.requestRunBeforeWrite} lets an application submit a session's requests
+ * together at its turn, which costs the fewest cache misses. A request that must wait in the
+ * session is allocated on the heap; {@code isWritable(shard)} tells whether it would. The sessions
+ * of a group reconnect at 1,000 a second, the busiest first.
  */
 package com.rivanne.client;

@@ -15,8 +15,8 @@ class ReasonTest {
     String expectedRowStart =
         "| %s | `%s` | %s |".formatted(reason.getCode(), reason, reason.getStatus().getLabel());
 
-    assertThat(Files.readAllLines(Path.of("../../docs/firms/protocol.md")))
-        .withFailMessage("docs/firms/protocol.md has no row that starts with %s", expectedRowStart)
+    assertThat(Files.readAllLines(Path.of("../../docs/firms/results.md")))
+        .withFailMessage("docs/firms/results.md has no row that starts with %s", expectedRowStart)
         .anyMatch(line -> line.startsWith(expectedRowStart));
     assertThat(Reason.fromCode(reason.getCode())).isEqualTo(reason);
   }

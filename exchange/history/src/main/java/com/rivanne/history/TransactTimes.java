@@ -40,6 +40,8 @@ import java.util.function.LongSupplier;
  *   <li>Releases before 0.4.0 logged no values. Their closed days are bounded by the shard's time
  *       at the last close, and their open day by its time at the upgrade, plus 240 s.
  * </ul>
+ *
+ * <p>A close also covers the transact times of logged requests that have no event.
  */
 public final class TransactTimes {
   // Twice what a FIX gateway allows between its clock and SendingTime.

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * its requests use. An ID above the former, and in no filter from there on, is unused. The filter
  * is enabled only while requests name gaps. Any client can cause that on every replica, so no
  * generation starts while the event loop's filters exceed their budget.
+ *
+ * <p>The filters cover up to 4,000,000 of the latest IDs. All of them together take up to 1/16 of
+ * the heap.
  */
 final class UnusedIdFilter {
   // With the default size, they reach back 3.5 million requests. A cancel is that late only if its

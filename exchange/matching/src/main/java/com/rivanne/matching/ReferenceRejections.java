@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The instrument's shard stores {@link Reason#UNKNOWN_FIRM}. Shard 0, which logs every addition
  * first, stores {@link Reason#UNKNOWN_INSTRUMENT}, and the addition copies those to the
  * instrument's shard before that opens it.
+ *
+ * <p>The instrument's shard stores the rejection of an unlisted firm. A shard keeps each rejection
+ * for good, at about 250 bytes. An addition copies those of an instrument from shard 0 to the
+ * instrument's shard.
  */
 public final class ReferenceRejections {
   static final int MAX_DAILY_COUNT_PER_FIRM = 256;

@@ -57,7 +57,7 @@ record ShardRules(int clusterVersion, int legacyFlags) {
     return clusterVersion >= ClusterVersions.V3;
   }
 
-  /** Returns whether the rules that docs/operators/upgrade.md lists for cluster version 4 apply. */
+  /** Returns whether the rules that {@link ClusterVersions} lists for version 4 apply. */
   boolean hasVersion4Rules() {
     return clusterVersion >= ClusterVersions.V4;
   }

@@ -5,7 +5,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.NetChange;
 import com.rivanne.protocol.sbe.PackedNetsEncoder;
 
-/** The packed encoding of settled changes that fit 64 bits. See docs/firms/protocol.md. */
+/** The packed encoding of settled changes that fit 64 bits. See rivanne-client-protocol.xml. */
 public final class PackedNets {
   /** The start of a message that holds packed nets. */
   public static final long MESSAGE_HEADER = WireBits.packEmptyHeader(PackedNetsEncoder.TEMPLATE_ID);

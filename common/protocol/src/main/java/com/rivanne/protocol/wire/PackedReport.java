@@ -11,9 +11,9 @@ import com.rivanne.protocol.Timestamps;
 import com.rivanne.protocol.sbe.PackedReportsEncoder;
 
 /**
- * A reusable view of a report in the packed encoding of docs/firms/protocol.md. A shard's leader
- * writes it, and a gateway forwards its bytes. The widths of all integers come first, so that
- * decoding one need not wait for the one before, as with varints. Not thread-safe.
+ * A reusable view of a report in the packed encoding of rivanne-client-protocol.xml. A shard's
+ * leader writes it, and a gateway forwards its bytes. The widths of all integers come first, so
+ * that decoding one need not wait for the one before, as with varints. Not thread-safe.
  */
 public final class PackedReport {
   /** The start of a message that holds packed reports. */

@@ -11,7 +11,7 @@ import com.rivanne.protocol.sbe.PackedRequestsEncoder;
 
 /**
  * The packed encoding of requests for one instrument whose numbers fit its fields. See
- * docs/firms/protocol.md. {@link MessageDecoder#readRequest} reads and validates it.
+ * rivanne-client-protocol.xml. {@link MessageDecoder#readRequest} reads and validates it.
  */
 public final class PackedRequests {
   /** The start of a message that holds packed requests. */

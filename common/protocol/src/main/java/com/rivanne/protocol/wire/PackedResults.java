@@ -6,9 +6,9 @@ import com.rivanne.codec.LittleEndian;
 import com.rivanne.protocol.Reason;
 
 /**
- * The packed encoding of results. See docs/firms/protocol.md. They are elements of the message of
- * {@link PackedReport}, because a session's results and reports alternate, and a message of their
- * own would rarely hold more than one.
+ * The packed encoding of results. See rivanne-client-protocol.xml. They are elements of the message
+ * of {@link PackedReport}, because a session's results and reports alternate, and a message of
+ * their own would rarely hold more than one.
  */
 public final class PackedResults {
   public static final int ELEMENT_BYTES = 20;

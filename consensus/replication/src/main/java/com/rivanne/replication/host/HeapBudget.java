@@ -21,7 +21,7 @@ import java.util.List;
  *       load the peak.
  * </ul>
  *
- * <p>The limits of docs/operators/recovery.md count these as books too:
+ * <p>The limits, which this package's Javadoc lists, count these as books too:
  *
  * <table>
  *   <caption>Further uses of the heap</caption>

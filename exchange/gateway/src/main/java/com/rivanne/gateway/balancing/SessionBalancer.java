@@ -18,6 +18,8 @@ import java.util.concurrent.TimeUnit;
  * <p>New connections go to the loops round-robin. Every second the gateway counts each loop's
  * received frames and sent reports, and pairs the busiest loops with the idlest. If a pair differs
  * by 15% and by 5,000 messages for two seconds in a row, up to 16 sessions move to close the gap.
+ *
+ * <p>A session moves with its socket. Its client notices only a delay of at most about 100 ms.
  */
 public final class SessionBalancer {
   private static final long ROUND_NS = TimeUnit.SECONDS.toNanos(1);

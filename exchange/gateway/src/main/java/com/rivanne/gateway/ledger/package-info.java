@@ -1,2 +1,8 @@
-/** A gateway's connections to the ledger. */
+/**
+ * A gateway's connections to the ledger.
+ *
+ * <h2>Credentials</h2>
+ *
+ * <p>A gateway stores no credential. It reads the changes from the ledger's leader once a second.
+ */
 package com.rivanne.gateway.ledger;

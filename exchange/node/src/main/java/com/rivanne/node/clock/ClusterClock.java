@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * A node's wall clock, bounded by the median of its peers' clocks. Between two samples, a peer's
  * clock advances with this node's monotonic clock. Thread-safe.
+ *
+ * <p>The median is that of the matching and ledger nodes. Until most of them have answered it once,
+ * a node only lowers its stamps.
  */
 public final class ClusterClock {
   // Above the error of a sample, so that synchronized nodes use their own clocks.

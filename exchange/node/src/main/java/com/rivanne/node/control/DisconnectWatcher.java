@@ -22,6 +22,9 @@ import org.agrona.collections.LongHashSet;
  * The period continues if the client stays silent, or has closed by the end of those 0.4 s. A later
  * close, or a failure of the gateway, starts a whole period. An idle FIX engine gets a TestRequest,
  * and counts as disconnected from 3 s later until its next message.
+ *
+ * <p>A leader counts only the time in which it runs, and reads all that the gateways have sent
+ * before it cancels.
  */
 public final class DisconnectWatcher {
   private static final int MAX_OWNERS_PER_ENTRY = 4096;

@@ -5,9 +5,7 @@ import static com.rivanne.load.workload.Settings.checkWeights;
 
 import java.util.Map;
 
-/**
- * The composition of a phase's requests. Maps hold relative weights; see docs/operators/load.md.
- */
+/** The composition of a phase's requests. Maps hold relative weights; open.toml explains each. */
 public record Flow(
     double firmSkew,
     double instrumentSkew,
