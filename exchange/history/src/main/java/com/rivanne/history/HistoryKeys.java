@@ -112,6 +112,18 @@ final class HistoryKeys {
     flushDeferred = deferred;
   }
 
+  /**
+   * Captures the keys for another thread, until the next call. They include all that were added
+   * before the last but one {@link #lendBuffer}, or before the last {@link #flushIfAny}. Returns
+   * null while the index has entries under an earlier hash function.
+   */
+  AppliedIdFilter.@Nullable State captureFilterState() {
+    return index.findEarlierHasher(log.getFirstBlockNumber()) == null
+        ? new AppliedIdFilter.State(
+            getHasher(), index.captureFilters(), risingIds.getRangeCounters())
+        : null;
+  }
+
   KeyHasher getHasher() {
     return index.getHasher();
   }

@@ -21,16 +21,19 @@ final class IdBounds {
         (counter, _) -> raiseBound(FirmIdTable.getFirm(counter), table.getId(counter)));
   }
 
-  /** Raises the bounds to every ID that {@code request} may use. */
-  void addRequest(OrderRequest request) {
-    raiseBound(request.getFirm(), request.getClientOrderId());
+  /**
+   * Raises the bounds to every ID that {@code request} may use, and returns whether its own ID was
+   * above its bound, and so is unused.
+   */
+  boolean addRequest(OrderRequest request) {
+    boolean rising = raiseBound(request.getFirm(), request.getClientOrderId());
     if (request.hasOriginalId()) {
       raiseBound(request.getFirm(), request.getOriginalClientOrderId());
     }
+    return rising;
   }
 
-  /** Returns whether {@code id} was above the firm's bound, and so is unused. */
-  boolean raiseBound(int firm, ClientOrderId id) {
+  private boolean raiseBound(int firm, ClientOrderId id) {
     int row = firm & (ROW_COUNT - 1);
     boolean raised;
     if (id.isNumber()) {

@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.FullTable;
 import com.rivanne.history.index.HashKey;
+import com.rivanne.history.index.IndexFilters;
 import com.rivanne.history.index.IndexSegment;
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.history.index.RecentTable;
@@ -69,6 +70,8 @@ final class KeyIndex {
   // The numbers of the full tables that wait for the writer.
   private final Deque<Long> unwrittenTableNumbers = new ArrayDeque<>();
   private @Nullable RecentTable spareTable;
+  // Those of the last captureFilters, which another thread may still probe.
+  private final List<RecentTable> capturedTables = new ArrayList<>();
   private @Nullable SegmentMerge runningMerge;
   // Whether a leader has probed the active table.
   private boolean probed;
@@ -229,6 +232,18 @@ final class KeyIndex {
     }
   }
 
+  /** Returns the filters of all entries so far, which are valid until the next call. */
+  IndexFilters captureFilters() {
+    probed = true;
+    capturedTables.clear();
+    for (int index = 0; index < tables.size(); index++) {
+      if (!isInSegmentFilter(index)) {
+        capturedTables.add(tables.get(index));
+      }
+    }
+    return IndexFilters.captureFilters(capturedTables, segments);
+  }
+
   private boolean isInSegmentFilter(int tableIndex) {
     return tableIndex < fullTables.size() && fullTables.get(tableIndex).isInSegmentFilter();
   }
@@ -287,6 +302,9 @@ final class KeyIndex {
     }
     probed = false;
     fullTables.add(fullTable);
+    if (capturedTables.remove(spareTable)) {
+      spareTable = null;
+    }
     activeTable = spareTable == null ? new RecentTable(layout.idsPerTableLog2()) : spareTable;
     spareTable = null;
     activeTable.clear(nextBlock);

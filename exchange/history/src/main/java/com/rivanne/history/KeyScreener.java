@@ -11,10 +11,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a leader's duplicate detection that reads no applied state, so that another thread
- * can run it while the shard applies entries. It adds each request to the tables of the requests in
- * flight, decides those with a rising ID that name no order or a recent one, and lists the others
- * for the {@link VerdictWriter}.
+ * The part of a leader's duplicate detection that another thread can run while the shard applies
+ * entries. It adds each request to the tables of the requests in flight, decides those with a new
+ * ID that name no order or a recent one, and lists the others for the {@link VerdictWriter}. An ID
+ * is known to be new if it rises, or if neither those tables nor an {@link AppliedIdFilter} have
+ * it.
  *
  * <p>One thread owns it and those tables from {@link VerdictWriter#startScreening} to {@link
  * VerdictWriter#finishScreening}, and the shard's event loop at all other times.
@@ -25,6 +26,7 @@ public final class KeyScreener {
   private final int maxDistance;
   private final KeyUses uses = new KeyUses();
   private final IdBounds bounds = new IdBounds();
+  private final AppliedIdFilter appliedFilter = new AppliedIdFilter();
   // The applied state's highest IDs, until the bounds include them.
   private @Nullable Supplier<FirmIdTable> appliedIds;
   private ScreenedRequests screened = new ScreenedRequests();
@@ -37,6 +39,9 @@ public final class KeyScreener {
   private long[] originalHashes = {};
   private int[] firms = {};
   private int[] textFirms = {};
+  // Whether its own ID rises, and whether it does or no released request has used it.
+  private boolean[] risingFlags = {};
+  private boolean[] unusedFlags = {};
   private int originalIndex;
 
   // Only written, so that the compiler cannot remove the loads that preload.
@@ -64,8 +69,17 @@ public final class KeyScreener {
     appliedIds = highestIds;
   }
 
-  /** Lists the next requests in {@code target}, which is empty. */
-  void startRequests(ScreenedRequests target, MemoryKeyHasher newHasher, DayEnds newDayEnds) {
+  /**
+   * Lists the next requests in {@code target}, which is empty.
+   *
+   * @param releasedKeys has every used key that the table of the requests in flight lacks
+   */
+  void startRequests(
+      ScreenedRequests target,
+      MemoryKeyHasher newHasher,
+      DayEnds newDayEnds,
+      AppliedIdFilter.@Nullable State releasedKeys) {
+    appliedFilter.setState(releasedKeys);
     screened = target;
     requestCount = target.getPrecedingCount();
     hasher = newHasher;
@@ -88,16 +102,27 @@ public final class KeyScreener {
       appliedIds = null;
     }
     preloadWindow(requests, count);
+    flagUnusedIds(requests, count);
     originalIndex = 0;
     for (int index = 0; index < count; index++) {
       OrderRequest request = requests[index];
-      boolean rising = bounds.raiseBound(request.getFirm(), request.getClientOrderId());
-      if (rising && !request.hasOriginalId()) {
+      boolean isNew =
+          risingFlags[index]
+              || (unusedFlags[index] && inFlightKeys.getUser(hashes[index]) == NO_REQUEST);
+      if (isNew && !request.hasOriginalId()) {
         addRequest(request, hashes[index], requestCount + 1);
       } else {
-        screenOtherRequest(request, hashes[index], rising, recordOffsets[index]);
+        screenOtherRequest(request, hashes[index], isNew, recordOffsets[index]);
       }
     }
+  }
+
+  private void flagUnusedIds(OrderRequest[] requests, int count) {
+    for (int index = 0; index < count; index++) {
+      risingFlags[index] = bounds.addRequest(requests[index]);
+    }
+    System.arraycopy(risingFlags, 0, unusedFlags, 0, count);
+    appliedFilter.flagUnusedIds(requests, count, unusedFlags);
   }
 
   private void preloadWindow(OrderRequest[] requests, int count) {
@@ -106,6 +131,8 @@ public final class KeyScreener {
       originalHashes = new long[requests.length];
       firms = new int[requests.length];
       textFirms = new int[requests.length];
+      risingFlags = new boolean[requests.length];
+      unusedFlags = new boolean[requests.length];
     }
     int originalCount = 0;
     for (int index = 0; index < count; index++) {
@@ -132,9 +159,9 @@ public final class KeyScreener {
   }
 
   private void screenOtherRequest(
-      OrderRequest request, long ownHash, boolean rising, int recordOffset) {
+      OrderRequest request, long ownHash, boolean isNew, int recordOffset) {
     long number = requestCount + 1;
-    uses.ownUser = rising ? NO_REQUEST : inFlightKeys.getUser(ownHash);
+    uses.ownUser = isNew ? NO_REQUEST : inFlightKeys.getUser(ownHash);
     uses.ownCarrier = uses.ownUser == NO_REQUEST ? NO_REQUEST : inFlightKeys.getCarrier(ownHash);
     // A repeat has no result of its own to refer to.
     long ownCarrier =
@@ -150,14 +177,13 @@ public final class KeyScreener {
     ClientOrderId originalId = request.getOriginalClientOrderId();
     long originalHash = originalHashes[originalIndex++];
     long carrier = inFlightKeys.getCarrier(originalHash);
-    bounds.raiseBound(request.getFirm(), originalId);
     boolean referable =
         uses.ownUser == NO_REQUEST
             && isRetained(carrier)
             && number - carrier <= maxDistance
             && dayEnds.isOfOpenDay(request)
             && latestRequests.hasOwnKey(carrier, request, originalId);
-    if (rising && referable) {
+    if (isNew && referable) {
       screened.addReference(number, carrier);
     } else {
       uses.originalUser = referable ? KeyUses.REFERABLE : inFlightKeys.getUser(originalHash);

@@ -46,6 +46,7 @@ final class RisingIds {
   private final FirmIdTable highestUnindexedIds = new FirmIdTable();
   // A bit for each counter with an unindexed ID in the open span. It covers all that have a range.
   private long[] spanCounterBits = {0};
+  private final CounterFilter rangeCounters = new CounterFilter();
   private long spanFirstBlock;
   private boolean enabled;
 
@@ -71,6 +72,11 @@ final class RisingIds {
   /** Takes a result of {@link #completeSpan}. */
   void storeSpan(Span span) {
     spans.appendSpan(span);
+  }
+
+  /** Returns the counters that have ever had an unindexed ID. Any thread may call it. */
+  CounterFilter getRangeCounters() {
+    return rangeCounters;
   }
 
   FirmIdTable getHighestIds() {
@@ -238,6 +244,9 @@ final class RisingIds {
       highestIds.visitCounters(
           (counter, word) -> {
             reserveSpanCounter(counter);
+            if ((word & HAS_RANGE) != 0) {
+              rangeCounters.addCounter(counter);
+            }
             if (word >>> BLOCKS_SHIFT != 0) {
               spanCounterBits[counter >>> 6] |= 1L << counter;
             }
@@ -265,6 +274,7 @@ final class RisingIds {
     if ((word & UNINDEXED) == FIRST_STREAK_LENGTH) {
       lowestUnindexedIds.setId(counter, highestIds.getId(counter));
       reserveSpanCounter(counter);
+      rangeCounters.addCounter(counter);
       word |= UNINDEXED;
     } else if (enabled && !isUnindexed(word)) {
       word++;

@@ -71,6 +71,8 @@ public final class VerdictWriter {
   private long screenedCount;
   // The value of appliedCount when the keys were last lent for a flush, or -1.
   private long flushedCount = -1;
+  // The value of flushedCount before that, up to which the flush is complete.
+  private long storedCount = -1;
 
   // Of the open entry.
   private final ByteWriter verdicts = new ByteWriter();
@@ -155,9 +157,13 @@ public final class VerdictWriter {
       screener.getBounds().addRequest(request);
     }
     if (!verdict.hasOwnUse(OwnUse.REPEAT)) {
-      addKeys(request, ownHash, originalHash);
+      addOwnKey(ownHash);
     } else {
       retention.onRetry();
+    }
+    // A screener's verdicts outlast a change of days, after which any cancel may use its original.
+    if (request.getAction() == Action.CANCEL && (screener != null || mayUseUpOriginal())) {
+      inFlightKeys.addKey(originalHash, addedCount, inFlightKeys.getCarrier(originalHash));
     }
     writeVerdict();
     return true;
@@ -248,7 +254,7 @@ public final class VerdictWriter {
     releaseRequests();
     latestRequests.reserveRequests(requestCount);
     screened.clear(getKeyedCount(), inFlightKeys.getReleasedCount());
-    started.startRequests(screened, hasher, dayEnds);
+    started.startRequests(screened, hasher, dayEnds, captureReleasedKeys());
     screenedCount = getKeyedCount() + requestCount;
     screening = true;
     return started;
@@ -265,6 +271,7 @@ public final class VerdictWriter {
 
   /** See {@link HistoryKeys#lendBuffer}. */
   public Runnable lendKeyFlush() {
+    storedCount = flushedCount;
     flushedCount = appliedCount;
     return keys.lendBuffer();
   }
@@ -369,6 +376,17 @@ public final class VerdictWriter {
     }
     unneededCount = Math.max(unneededCount, appliedCount - maxDistance);
     inFlightKeys.releaseRequests(Math.min(unneededCount, expiredCount), getKeyedCount());
+  }
+
+  /** Captures at least the keys that {@link #inFlightKeys} lacks. */
+  private AppliedIdFilter.@Nullable State captureReleasedKeys() {
+    long releasedCount = inFlightKeys.getReleasedCount();
+    if (Math.max(releasedCount, outdatedCount) > storedCount) {
+      keys.setFlushDeferred(isFlushed(releasedCount));
+      keys.flushIfAny();
+      keys.setFlushDeferred(false);
+    }
+    return keys.captureFilterState();
   }
 
   /** Returns the number of requests whose keys have been added. */
@@ -510,13 +528,14 @@ public final class VerdictWriter {
     return canLeaveUnresolved(user, carrier);
   }
 
-  private void addKeys(OrderRequest request, long ownHash, long originalHash) {
+  private void addOwnKey(long ownHash) {
     // A repeat has no result of its own to refer to.
     long carrier = addedCount - (verdict.hasOwnUse(OwnUse.REFERENCE) ? verdict.distance : 0);
     inFlightKeys.addKey(ownHash, addedCount, carrier);
-    if (!verdict.hasOriginalUse(OriginalUse.USED) && request.getAction() == Action.CANCEL) {
-      inFlightKeys.addKey(originalHash, addedCount, inFlightKeys.getCarrier(originalHash));
-    }
+  }
+
+  private boolean mayUseUpOriginal() {
+    return !verdict.hasOwnUse(OwnUse.REPEAT) && !verdict.hasOriginalUse(OriginalUse.USED);
   }
 
   /** Returns whether a retained request is known to have used its ID on the open day. */

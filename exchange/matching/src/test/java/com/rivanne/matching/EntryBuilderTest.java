@@ -10,6 +10,7 @@ import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.PrefetchedRequests;
+import com.rivanne.history.ScreenedRequests;
 import com.rivanne.matching.TestShard.Result;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
@@ -173,22 +174,77 @@ class EntryBuilderTest {
     assertThat(builder.enableDrafts()).isTrue();
     OrderRequest reuse = createBuy("1", 2, 100).setTradingDay(2, DaySource.SESSION);
     byte[] outdatedRepeat = shard.buildEntry(reuse);
-    EntryDraft draft = builder.createDraft();
-    draft.clear(Integer.MAX_VALUE);
-    draft.addBatch(0, encodeBatch(List.of(reuse)), 1);
-    builder.releaseDraft(draft);
+    EntryDraft draft = releaseDraft(List.of(reuse));
 
     shard.applyEntry(ShardEntries.encodeSealEpoch(1, 1, new DaySchedule(1, 1, 1)));
     draft.prepareEntries();
-    builder.acquireDraft();
-    while (builder.openDraftEntry(draft) == EntryBuilder.NO_DRAFT_ENTRY) {
-      shard.awaitWorkers();
-    }
-    byte[] retry = builder.takeEntry(0, false, 0).toByteArray();
-    List<Result> results = shard.applyOwnEntries(List.of(outdatedRepeat, retry));
+    List<Result> results = shard.applyOwnEntries(List.of(outdatedRepeat, takeEntry(draft)));
 
     assertThat(results.getFirst().reason()).isEqualTo(Reason.NONE);
     assertThat(results.getLast()).isEqualTo(results.getFirst());
+  }
+
+  @Test
+  void shouldNotDraftAsNewAnIdThatAnOutdatedRepeatUsesUp() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V3);
+    shard.submitRequest(createBuy("9", 1, 100).setTradingDay(1));
+    shard.applyEntry(ShardEntries.encodeSealEpoch(1, 0, new DaySchedule(1, 1, 0)));
+    assertThat(shard.getBuilder().enableDrafts()).isTrue();
+    byte[] outdatedRepeat =
+        shard.buildEntry(createCancel("9", "5").setTradingDay(2, DaySource.SESSION));
+    EntryDraft draft =
+        releaseDraft(List.of(createBuy("5", 1, 100).setTradingDay(2, DaySource.SESSION)));
+
+    shard.applyEntry(ShardEntries.encodeSealEpoch(1, 1, new DaySchedule(1, 1, 1)));
+    draft.prepareEntries();
+
+    assertThat(shard.applyOwnEntries(List.of(outdatedRepeat, takeEntry(draft))))
+        .map(Result::reason)
+        .containsExactly(Reason.UNKNOWN_ORDER, Reason.CANCELLED_BEFORE_ARRIVAL);
+  }
+
+  @Test
+  void shouldLeaveFewFallingIdsOfADraftToTheShardsLoop() {
+    IntStream.range(0, 20).forEach(index -> submitAlone(createTradingOrder(index, -2)));
+    EntryDraft draft = releaseDraft(createTradingOrders(20, 120, -2));
+
+    draft.prepareEntries();
+
+    // The small filters of a test have many false positives.
+    assertThat(draft.getScreened().getLookupOffset(30, draft.getRecordCount()))
+        .isEqualTo(ScreenedRequests.NO_LOOKUP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, -2})
+  void shouldFindTheIdsOfARestoredShardInADraft(int idStep) {
+    List<OrderRequest> orders = createTradingOrders(0, ORDER_COUNT, idStep);
+    List<Result> firstResults = orders.stream().map(shard::submitRequest).toList();
+    shard.restartFromSnapshot();
+    EntryDraft draft = releaseDraft(orders);
+
+    draft.prepareEntries();
+
+    assertThat(shard.applyOwnEntries(List.of(takeEntry(draft)))).isEqualTo(firstResults);
+  }
+
+  @Test
+  void shouldFindTheIdsOfATableThatIsWrittenWhileADraftIsPrepared() {
+    List<OrderRequest> orders = createTradingOrders(0, 10, -2);
+    List<Result> firstResults = orders.stream().map(shard::submitRequest).toList();
+    assertThat(shard.getBuilder().enableDrafts()).isTrue();
+    List<byte[]> entries =
+        createTradingOrders(10, 200, -2).stream().map(shard::buildEntry).toList();
+    EntryDraft draft = releaseDraft(orders);
+
+    for (byte[] entry : entries) {
+      shard.applyOwnEntries(List.of(entry));
+      shard.awaitWorkers();
+      shard.getBuilder().lendKeyFlush().run();
+    }
+    draft.prepareEntries();
+
+    assertThat(shard.applyOwnEntries(List.of(takeEntry(draft)))).isEqualTo(firstResults);
   }
 
   @Test
@@ -213,8 +269,7 @@ class EntryBuilderTest {
   void shouldAnswerFurtherRetriesOfTheLatestRequestsWithoutASearch() {
     submitAlone(createBuy("1", 1, 1));
     submitAlone(createBuy("1", 1, 1));
-    List<OrderRequest> orders =
-        IntStream.range(0, 90).mapToObj(index -> createTradingOrder(index, -2)).toList();
+    List<OrderRequest> orders = createTradingOrders(0, 90, -2);
     List<Result> firstResults = orders.stream().map(this::submitAlone).toList();
 
     int addedCount =
@@ -294,8 +349,7 @@ class EntryBuilderTest {
   @Test
   void shouldPrefetchOnlyTheRecordsThatAreNearAdmission() {
     int maxCount = 2 * RecordWindow.CAPACITY;
-    List<OrderRequest> orders =
-        IntStream.range(0, 2 * maxCount).mapToObj(index -> createTradingOrder(index, 2)).toList();
+    List<OrderRequest> orders = createTradingOrders(0, 2 * maxCount, 2);
     ByteReader unprefetched = encodeBatch(orders);
     ByteReader unadded = new ByteReader(unprefetched.getArray());
     PrefetchedRequests prefetched = new PrefetchedRequests();
@@ -310,6 +364,32 @@ class EntryBuilderTest {
 
   private ByteReader encodeBatch(List<OrderRequest> requests) {
     return new ByteReader(shard.encodeRecords(requests).toByteArray());
+  }
+
+  private EntryDraft releaseDraft(List<OrderRequest> requests) {
+    EntryBuilder builder = shard.getBuilder();
+    assertThat(builder.enableDrafts()).isTrue();
+    EntryDraft draft = builder.createDraft();
+    draft.clear(Integer.MAX_VALUE);
+    draft.addBatch(0, encodeBatch(requests), requests.size());
+    builder.releaseDraft(draft);
+    return draft;
+  }
+
+  /** Returns the only entry of a prepared draft. */
+  private byte[] takeEntry(EntryDraft draft) {
+    EntryBuilder builder = shard.getBuilder();
+    builder.acquireDraft();
+    while (builder.openDraftEntry(draft) == EntryBuilder.NO_DRAFT_ENTRY) {
+      shard.awaitWorkers();
+    }
+    return builder.takeEntry(0, false, 0).toByteArray();
+  }
+
+  private static List<OrderRequest> createTradingOrders(int firstIndex, int endIndex, int idStep) {
+    return IntStream.range(firstIndex, endIndex)
+        .mapToObj(index -> createTradingOrder(index, idStep))
+        .toList();
   }
 
   private Result submitAlone(OrderRequest request) {

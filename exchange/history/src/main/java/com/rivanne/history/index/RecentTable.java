@@ -10,7 +10,7 @@ import java.util.function.LongConsumer;
 
 /**
  * The index entries of the newest blocks, in a chained hash table. Owned by an event loop; once the
- * table is full, another thread may call {@link #getEntries}.
+ * table is full, another thread may call {@link #getEntries}. See also {@link IndexFilters}.
  *
  * <p>Entries are linked into their buckets only when a key of their kind is next looked up, so a
  * follower just appends. A bucket holds a small Bloom filter of its chain, so a lookup of an absent
@@ -77,6 +77,20 @@ public final class RecentTable {
     linkNewEntries(REQUEST_KIND);
     for (int index = 0; index < hashCount; index++) {
       if (getFirstLink(hashes[index]) != NO_LINK && containsHash(hashes[index])) {
+        flags[index] = 1;
+      }
+    }
+  }
+
+  /** Adds the request keys so far to the filters that {@link #flagFilterMatches} reads. */
+  void linkRequestKeys() {
+    linkNewEntries(REQUEST_KIND);
+  }
+
+  /** As {@link #flagHashes}, but reads only the buckets' filters, and changes nothing. */
+  void flagFilterMatches(long[] hashes, int hashCount, byte[] flags) {
+    for (int index = 0; index < hashCount; index++) {
+      if (matchesFilter(buckets[getBucket(hashes[index])], hashes[index])) {
         flags[index] = 1;
       }
     }
@@ -178,7 +192,11 @@ public final class RecentTable {
   /** Returns the chain of {@code hash}, or NO_LINK if the bucket's filter excludes the hash. */
   private int getFirstLink(long hash) {
     long bucket = buckets[getBucket(hash)];
-    return (getFilterBits(hash) & ~(int) (bucket >>> Integer.SIZE)) == 0 ? (int) bucket : NO_LINK;
+    return matchesFilter(bucket, hash) ? (int) bucket : NO_LINK;
+  }
+
+  private static boolean matchesFilter(long bucket, long hash) {
+    return (getFilterBits(hash) & ~(int) (bucket >>> Integer.SIZE)) == 0;
   }
 
   /** Selects two of 32 bits, by hash bits that tell neither the bucket nor the kind of key. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Lets the node's other event loops prepare a hot leader's entries, one {@link EntryDraft} at a
@@ -45,6 +46,7 @@ final class DraftOffloader {
   private final ArrayDeque<Draft> drafts = new ArrayDeque<>();
   private final ArrayDeque<Draft> spareDrafts = new ArrayDeque<>();
 
+  private long totalPreparationNs;
   private long sampleStartNs;
   private LeaderLoad sampledLoad = LeaderLoad.NONE;
   private long hotEndNs;
@@ -118,14 +120,19 @@ final class DraftOffloader {
     return requestCount;
   }
 
-  /** Call whenever requests have arrived, with the totals of the leader. */
-  void sampleLoad(long requestCount, long applyNs) {
+  /** Returns the time that other loops have spent on the drafts that are back. */
+  long getPreparationNs() {
+    return totalPreparationNs;
+  }
+
+  /** Call whenever requests have arrived, with the source of the leader's totals. */
+  void sampleLoad(Supplier<LeaderLoad> totalLoad) {
     long nowNs = loop.getStepTimeNs();
     long elapsedNs = nowNs - sampleStartNs;
     if (elapsedNs < SAMPLE_INTERVAL_NS || otherLoops.isEmpty()) {
       return;
     }
-    var total = new LeaderLoad(requestCount, applyNs);
+    LeaderLoad total = totalLoad.get();
     LeaderLoad sample = total.subtractLoad(sampledLoad);
     if (sample.isHot(elapsedNs, config.minOffloadedRequestsPerSecond(), nowNs - hotEndNs < 0)) {
       hotEndNs = nowNs + HOT_DURATION_NS;
@@ -234,8 +241,10 @@ final class DraftOffloader {
     offerTask(
         otherLoops,
         other -> {
+          long startNs = other.getTimeNs();
           draft.entries.prepareEntries();
-          loop.execute(() -> onDraftPrepared(draft, other));
+          long durationNs = other.getTimeNs() - startNs;
+          loop.execute(() -> onDraftPrepared(draft, other, durationNs));
         });
   }
 
@@ -252,10 +261,11 @@ final class DraftOffloader {
     }
   }
 
-  private void onDraftPrepared(Draft draft, EventLoop preparingLoop) {
+  private void onDraftPrepared(Draft draft, EventLoop preparingLoop, long durationNs) {
     if (stopped) {
       return;
     }
+    totalPreparationNs += durationNs;
     otherLoops.remove(preparingLoop);
     otherLoops.addFirst(preparingLoop);
     builder.acquireDraft();

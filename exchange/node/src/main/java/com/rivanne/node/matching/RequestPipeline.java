@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,8 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private long answeredRequestCount;
   private long receivedRequestCount;
   private long totalApplyNs;
+  private long totalAdmissionNs;
+  private final Supplier<LeaderLoad> totalLoad = this::getTotalLoad;
   private LeaderLoad takenLoad = LeaderLoad.NONE;
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
@@ -160,15 +163,20 @@ final class RequestPipeline implements BatchAdmission.Listener {
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
     receivedRequestCount += batch.getRequestCount();
     admission.addBatch(queue, batch, records, loop.getStepTimeNs());
-    drafts.sampleLoad(receivedRequestCount, totalApplyNs);
+    drafts.sampleLoad(totalLoad);
     scheduleDueEntry();
   }
 
   /** Returns the load since the previous call. */
   LeaderLoad takeLoad() {
     LeaderLoad earlier = takenLoad;
-    takenLoad = new LeaderLoad(receivedRequestCount, totalApplyNs);
+    takenLoad = getTotalLoad();
     return takenLoad.subtractLoad(earlier);
+  }
+
+  private LeaderLoad getTotalLoad() {
+    return new LeaderLoad(
+        receivedRequestCount, totalApplyNs, totalAdmissionNs + drafts.getPreparationNs());
   }
 
   @Override
@@ -314,6 +322,12 @@ final class RequestPipeline implements BatchAdmission.Listener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
+    long startNs = loop.getTimeNs();
+    proposeDueEntries();
+    totalAdmissionNs += loop.getTimeNs() - startNs;
+  }
+
+  private void proposeDueEntries() {
     if (drafts.isSecondDraftDue()
         && unproposedEntries.isEmpty()
         && getSpace() == Space.AVAILABLE
