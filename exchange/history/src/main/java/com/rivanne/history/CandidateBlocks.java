@@ -39,25 +39,43 @@ final class CandidateBlocks {
     CandidateBlocks earlier =
         earlierHasher == null
             ? null
-            : new CandidateBlocks(
-                log, index, hashFunction.applyAsLong(earlierHasher), fromBlock, null);
+            : findHashBlocks(log, index, hashFunction.applyAsLong(earlierHasher), fromBlock, null);
     // A collision with an earlier entry would break the order of the search.
     long firstKeyedBlock = Math.max(fromBlock, index.getUnkeyedEndBlock() - 1);
-    return new CandidateBlocks(
+    return findHashBlocks(
         log, index, hashFunction.applyAsLong(index.getHasher()), firstKeyedBlock, earlier);
   }
 
-  private CandidateBlocks(
+  /** Finds only the blocks that the captured segments list under {@code hash}. Thread-safe. */
+  static CandidateBlocks findStoredBlocks(CapturedKeys keys, long hash, long firstBlock) {
+    List<IndexSegment> segments =
+        IndexSegment.selectSegments(keys.filters().segments(), hash, firstBlock);
+    return new CandidateBlocks(keys.log(), hash, firstBlock, segments, null);
+  }
+
+  private static CandidateBlocks findHashBlocks(
       EventLog log, KeyIndex index, long hash, long fromBlock, @Nullable CandidateBlocks earlier) {
-    this.earlier = earlier;
-    this.log = log;
-    this.hash = hash;
-    firstBlock = Math.max(fromBlock, log.getFirstBlockNumber());
-    segments = index.findSegments(hash, firstBlock);
+    long firstBlock = Math.max(fromBlock, log.getFirstBlockNumber());
+    var found =
+        new CandidateBlocks(log, hash, firstBlock, index.findSegments(hash, firstBlock), earlier);
     Set<Long> blocks = new TreeSet<>(Comparator.reverseOrder());
     index.findRecentBlocks(hash, blocks::add);
     blocks.removeIf(block -> block < firstBlock);
-    blocks.forEach(block -> recentBlocks.add(log.captureRange(block, 1)));
+    blocks.forEach(block -> found.recentBlocks.add(log.captureRange(block, 1)));
+    return found;
+  }
+
+  private CandidateBlocks(
+      EventLog log,
+      long hash,
+      long firstBlock,
+      List<IndexSegment> segments,
+      @Nullable CandidateBlocks earlier) {
+    this.log = log;
+    this.hash = hash;
+    this.firstBlock = firstBlock;
+    this.segments = segments;
+    this.earlier = earlier;
   }
 
   boolean isEmpty() {

@@ -208,15 +208,20 @@ final class DuplicateDetector {
   boolean resolveOwnId(OrderRequest request, Caller caller, Verdict verdict) {
     Lookup lookup = findId(request, request.getClientOrderId(), caller);
     if (lookup == Lookup.FOUND) {
-      verdict.setRepeat(request, foundUse, shard);
-      if (dayEnds.isAmbiguous(request, foundUse)) {
-        verdict.reason = Reason.TRADING_DAY_REQUIRED;
-        verdict.resultValue = OrderIds.NONE;
-      }
+      setRepeat(request, foundUse, verdict);
     } else {
       verdict.setOwnUse(OwnUse.NEW);
     }
     return lookup != Lookup.PENDING;
+  }
+
+  /** Sets {@code verdict} for a request whose scope selects {@code use} of its own ID. */
+  void setRepeat(OrderRequest request, FirstUse use, Verdict verdict) {
+    verdict.setRepeat(request, use, shard);
+    if (dayEnds.isAmbiguous(request, use)) {
+      verdict.reason = Reason.TRADING_DAY_REQUIRED;
+      verdict.resultValue = OrderIds.NONE;
+    }
   }
 
   /** Returns true only if the open day has used the request's original ID. Flushes no keys. */

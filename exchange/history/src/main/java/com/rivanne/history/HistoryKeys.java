@@ -117,10 +117,15 @@ final class HistoryKeys {
    * before the last but one {@link #lendBuffer}, or before the last {@link #flushIfAny}. Returns
    * null while the index has entries under an earlier hash function.
    */
-  AppliedIdFilter.@Nullable State captureFilterState() {
+  @Nullable CapturedKeys captureKeys() {
     return index.findEarlierHasher(log.getFirstBlockNumber()) == null
-        ? new AppliedIdFilter.State(
-            getHasher(), index.captureFilters(), risingIds.getRangeCounters())
+        ? new CapturedKeys(
+            getHasher(),
+            index.captureFilters(),
+            risingIds.getRangeCounters(),
+            log,
+            log.getFirstBlockNumber(),
+            index.renewLease())
         : null;
   }
 

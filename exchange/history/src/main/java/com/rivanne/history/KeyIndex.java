@@ -244,6 +244,11 @@ final class KeyIndex {
     return IndexFilters.captureFilters(capturedTables, segments);
   }
 
+  /** See {@link Workers#renewLease}. */
+  FileLease renewLease() {
+    return workers.renewLease();
+  }
+
   private boolean isInSegmentFilter(int tableIndex) {
     return tableIndex < fullTables.size() && fullTables.get(tableIndex).isInSegmentFilter();
   }
@@ -275,14 +280,7 @@ final class KeyIndex {
    * stay open for a task that is submitted to the lookup or the query worker at once.
    */
   List<IndexSegment> findSegments(long hash, long firstBlock) {
-    List<IndexSegment> found = new ArrayList<>();
-    for (int index = segments.size() - 1; index >= 0; index--) {
-      IndexSegment segment = segments.get(index);
-      if (segment.mightContain(hash) && !segment.endsBefore(firstBlock)) {
-        found.add(segment);
-      }
-    }
-    return found;
+    return IndexSegment.selectSegments(segments, hash, firstBlock);
   }
 
   /**

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The part of a leader's duplicate detection that another thread can run while the shard applies
  * entries. It adds each request to the tables of the requests in flight, decides those with a new
  * ID that name no order or a recent one, and lists the others for the {@link VerdictWriter}. An ID
- * is known to be new if it rises, or if neither those tables nor an {@link AppliedIdFilter} have
- * it.
+ * is known to be new if it rises, or if neither those tables nor the {@link CapturedKeys} have it.
+ * It also runs the searches for old retries that those keys allow.
  *
  * <p>One thread owns it and those tables from {@link VerdictWriter#startScreening} to {@link
  * VerdictWriter#finishScreening}, and the shard's event loop at all other times.
@@ -26,7 +26,7 @@ public final class KeyScreener {
   private final int maxDistance;
   private final KeyUses uses = new KeyUses();
   private final IdBounds bounds = new IdBounds();
-  private final AppliedIdFilter appliedFilter = new AppliedIdFilter();
+  private final CapturedKeySearcher searcher = new CapturedKeySearcher();
   // The applied state's highest IDs, until the bounds include them.
   private @Nullable Supplier<FirmIdTable> appliedIds;
   private ScreenedRequests screened = new ScreenedRequests();
@@ -78,8 +78,8 @@ public final class KeyScreener {
       ScreenedRequests target,
       MemoryKeyHasher newHasher,
       DayEnds newDayEnds,
-      AppliedIdFilter.@Nullable State releasedKeys) {
-    appliedFilter.setState(releasedKeys);
+      @Nullable CapturedKeys releasedKeys) {
+    searcher.setKeys(releasedKeys);
     screened = target;
     requestCount = target.getPrecedingCount();
     hasher = newHasher;
@@ -122,7 +122,7 @@ public final class KeyScreener {
       risingFlags[index] = bounds.addRequest(requests[index]);
     }
     System.arraycopy(risingFlags, 0, unusedFlags, 0, count);
-    appliedFilter.flagUnusedIds(requests, count, unusedFlags);
+    searcher.flagUnusedIds(requests, count, unusedFlags);
   }
 
   private void preloadWindow(OrderRequest[] requests, int count) {
@@ -162,6 +162,9 @@ public final class KeyScreener {
       OrderRequest request, long ownHash, boolean isNew, int recordOffset) {
     long number = requestCount + 1;
     uses.ownUser = isNew ? NO_REQUEST : inFlightKeys.getUser(ownHash);
+    uses.ownIdNew = isNew;
+    uses.ownUse =
+        isNew || uses.ownUser != NO_REQUEST ? null : searcher.findOwnUse(request, dayEnds);
     uses.ownCarrier = uses.ownUser == NO_REQUEST ? NO_REQUEST : inFlightKeys.getCarrier(ownHash);
     // A repeat has no result of its own to refer to.
     long ownCarrier =

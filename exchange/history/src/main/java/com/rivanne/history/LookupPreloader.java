@@ -4,6 +4,7 @@ import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * Reads the memory that the duplicate checks of a group of requests need into the CPU cache. Java
@@ -20,6 +21,7 @@ final class LookupPreloader {
   private long[] hashes = {};
   private byte[] listedFlags = {};
   private int lowIdCount;
+  private OrderRequest[] selectedRequests = {};
 
   // Only written, so that the compiler cannot remove the loads.
   @SuppressWarnings("UnusedVariable")
@@ -76,6 +78,31 @@ final class LookupPreloader {
     }
     if (count > 0) {
       index.flagListedHashes(hashes, count, listedFlags);
+    }
+  }
+
+  /**
+   * As {@link #listCounters} and {@link #findUnusedIds} for the requests whose index is {@code
+   * selected}. Clears the flags of the others.
+   */
+  void findUnusedIdsAmong(
+      OrderRequest[] requests, int requestCount, IntPredicate selected, boolean[] unusedFlags) {
+    if (selectedRequests.length < requestCount) {
+      selectedRequests = new OrderRequest[requests.length];
+    }
+    int count = 0;
+    for (int index = 0; index < requestCount; index++) {
+      if (selected.test(index)) {
+        selectedRequests[count++] = requests[index];
+      }
+    }
+    duplicates.addSearchCredit(requestCount - count);
+    if (count > 0) {
+      listCounters(selectedRequests, count);
+      findUnusedIds(selectedRequests, count, unusedFlags);
+    }
+    for (int index = requestCount - 1; index >= 0; index--) {
+      unusedFlags[index] = selected.test(index) && unusedFlags[--count];
     }
   }
 

@@ -1,7 +1,10 @@
 package com.rivanne.history;
 
 import com.rivanne.protocol.OrderRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive requests that a {@link KeyScreener} has seen, on their way to the {@link
@@ -20,11 +23,16 @@ public final class ScreenedRequests {
   private static final int OWN_CARRIER = 3;
   private static final int ORIGINAL_USER = 4;
   private static final int ORIGINAL_CARRIER = 5;
-  private static final int LOOKUP_WORDS = 6;
+  // One of the following two, or an index in foundUses.
+  private static final int OWN_USE = 6;
+  private static final int NEW_ID = -1;
+  private static final int UNKNOWN_USE = -2;
+  private static final int LOOKUP_WORDS = 7;
   // A reference is a position, and then the distance to the request that it names.
   private static final int REFERENCE_WORDS = 2;
 
   private final KeyUses readUses = new KeyUses();
+  private final List<FirstUse> foundUses = new ArrayList<>();
   private long precedingCount;
   private long releasedCount;
   private long[] lookups = new long[16 * LOOKUP_WORDS];
@@ -34,7 +42,7 @@ public final class ScreenedRequests {
   private int referenceEndOffset;
   private int referenceReadOffset;
 
-  /** What {@link InFlightKeys} had for the keys of a request just before that was added. */
+  /** What the screener knew about the keys of a request just before that was added. */
   static final class KeyUses {
     /** The original user of a request with no own user, which names a carrier that is recent. */
     static final long REFERABLE = -1;
@@ -43,6 +51,9 @@ public final class ScreenedRequests {
     long ownCarrier;
     long originalUser;
     long originalCarrier;
+    boolean ownIdNew;
+    // The use that the own ID repeats, under the days at the screening.
+    @Nullable FirstUse ownUse;
   }
 
   /**
@@ -63,7 +74,7 @@ public final class ScreenedRequests {
    * one of them waits for a search.
    */
   public boolean resolveLookups(VerdictWriter verdicts, OrderRequest[] requests, int lookupCount) {
-    verdicts.startLookups(requests, lookupCount, releasedCount);
+    startLookups(verdicts, requests, 0, lookupCount);
     for (int index = 0; index < lookupCount; index++) {
       addVerdicts(verdicts, (int) lookups[lookupReadOffset + POSITION]);
       if (!verdicts.addLookup(index, requests[index], readUses(0), releasedCount)) {
@@ -77,7 +88,7 @@ public final class ScreenedRequests {
   /** Queues the searches that the lookups from {@code firstIndex} on will probably need. */
   public void prefetchLookups(
       VerdictWriter verdicts, OrderRequest[] requests, int firstIndex, int lookupCount) {
-    verdicts.startLookups(requests, lookupCount, releasedCount);
+    startLookups(verdicts, requests, firstIndex, lookupCount);
     for (int index = 0; index < lookupCount; index++) {
       verdicts.prefetchLookup(index, requests[index], readUses(firstIndex + index));
     }
@@ -101,6 +112,7 @@ public final class ScreenedRequests {
   void clear(long newPrecedingCount, long newReleasedCount) {
     releasedCount = newReleasedCount;
     precedingCount = newPrecedingCount;
+    foundUses.clear();
     lookupEndOffset = 0;
     lookupReadOffset = 0;
     referenceEndOffset = 0;
@@ -122,6 +134,11 @@ public final class ScreenedRequests {
     lookups[offset + OWN_CARRIER] = uses.ownCarrier;
     lookups[offset + ORIGINAL_USER] = uses.originalUser;
     lookups[offset + ORIGINAL_CARRIER] = uses.originalCarrier;
+    lookups[offset + OWN_USE] = uses.ownIdNew ? NEW_ID : UNKNOWN_USE;
+    if (uses.ownUse != null) {
+      lookups[offset + OWN_USE] = foundUses.size();
+      foundUses.add(uses.ownUse);
+    }
     lookupEndOffset = offset + LOOKUP_WORDS;
   }
 
@@ -135,12 +152,25 @@ public final class ScreenedRequests {
     referenceEndOffset = offset + REFERENCE_WORDS;
   }
 
+  private void startLookups(
+      VerdictWriter verdicts, OrderRequest[] requests, int firstIndex, int lookupCount) {
+    int offset = lookupReadOffset + firstIndex * LOOKUP_WORDS + OWN_USE;
+    verdicts.startLookups(
+        requests,
+        lookupCount,
+        index -> lookups[offset + index * LOOKUP_WORDS] == UNKNOWN_USE,
+        releasedCount);
+  }
+
   private KeyUses readUses(int index) {
     int offset = lookupReadOffset + index * LOOKUP_WORDS;
     readUses.ownUser = lookups[offset + OWN_USER];
     readUses.ownCarrier = lookups[offset + OWN_CARRIER];
     readUses.originalUser = lookups[offset + ORIGINAL_USER];
     readUses.originalCarrier = lookups[offset + ORIGINAL_CARRIER];
+    int ownUse = (int) lookups[offset + OWN_USE];
+    readUses.ownIdNew = ownUse == NEW_ID;
+    readUses.ownUse = ownUse >= 0 ? foundUses.get(ownUse) : null;
     return readUses;
   }
 }

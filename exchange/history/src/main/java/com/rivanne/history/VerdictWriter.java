@@ -12,6 +12,7 @@ import com.rivanne.protocol.OrderRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +29,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A {@link KeyScreener} can take the requests first, on another thread. Only those that it lists
  * are then looked up here. They wait for searches, but stay unresolved in place of any other wait.
- *
- * <pre>
- * verdicts = openDay archivedDay (precedingDefaultCount verdict)*
- * </pre>
  */
 public final class VerdictWriter {
   private final DuplicateDetector duplicates;
@@ -75,8 +72,7 @@ public final class VerdictWriter {
   private long storedCount = -1;
 
   // Of the open entry.
-  private final ByteWriter verdicts = new ByteWriter();
-  private int defaultCount;
+  private final VerdictBuffer verdicts;
 
   VerdictWriter(
       DuplicateDetector duplicates,
@@ -89,6 +85,7 @@ public final class VerdictWriter {
     keys = duplicates.getKeys();
     this.preloader = preloader;
     this.days = days;
+    verdicts = new VerdictBuffer(days);
     hasher = duplicates.getHasher();
     maxDistance = config.getCachedSequenceCount();
     retention = new RetentionPolicy(3 * maxDistance);
@@ -165,7 +162,7 @@ public final class VerdictWriter {
     if (request.getAction() == Action.CANCEL && (screener != null || mayUseUpOriginal())) {
       inFlightKeys.addKey(originalHash, addedCount, inFlightKeys.getCarrier(originalHash));
     }
-    writeVerdict();
+    verdicts.addVerdict(verdict);
     return true;
   }
 
@@ -279,13 +276,15 @@ public final class VerdictWriter {
   /**
    * As {@link #startWindow}, for screened requests that need a lookup. The screener knew no keys of
    * the first {@code releasedCount} requests.
+   *
+   * @param ownUseUnknown selects the indexes of those whose own ID the screener has not decided
    */
-  void startLookups(OrderRequest[] requests, int lookupCount, long releasedCount) {
+  void startLookups(
+      OrderRequest[] requests, int lookupCount, IntPredicate ownUseUnknown, long releasedCount) {
     prepareWindow(requests);
     // A flag only counts for a key without a known user.
     keys.setFlushDeferred(isFlushed(releasedCount));
-    preloader.listCounters(requests, lookupCount);
-    preloader.findUnusedIds(requests, lookupCount, unusedFlags);
+    preloader.findUnusedIdsAmong(requests, lookupCount, ownUseUnknown, unusedFlags);
     keys.setFlushDeferred(false);
   }
 
@@ -293,7 +292,7 @@ public final class VerdictWriter {
   boolean addLookup(int index, OrderRequest request, KeyUses uses, long releasedCount) {
     keys.setFlushDeferred(
         isFlushed(Math.max(releasedCount, Math.max(uses.ownUser, uses.originalUser))));
-    boolean resolved = resolveLookup(request, uses, unusedFlags[index]);
+    boolean resolved = resolveLookup(request, uses, uses.ownIdNew || unusedFlags[index]);
     keys.setFlushDeferred(false);
     if (!resolved) {
       return false;
@@ -303,13 +302,16 @@ public final class VerdictWriter {
     if (verdict.hasOwnUse(OwnUse.REPEAT)) {
       retention.onRetry();
     }
-    writeVerdict();
+    verdicts.addVerdict(verdict);
     return true;
   }
 
   /** As {@link #prefetchRequest}, for a screened request. */
   void prefetchLookup(int index, OrderRequest request, KeyUses uses) {
-    prefetchIds(request, unusedFlags[index], uses.ownCarrier, uses.originalCarrier);
+    if (uses.ownUse == null) {
+      prefetchIds(
+          request, uses.ownIdNew || unusedFlags[index], uses.ownCarrier, uses.originalCarrier);
+    }
   }
 
   /** Adds a screened request with a new ID, which names that of an earlier request. */
@@ -318,13 +320,13 @@ public final class VerdictWriter {
     verdict.setOwnUse(OwnUse.NEW);
     verdict.setOriginalUse(OriginalUse.REFERENCE);
     verdict.distance = distance;
-    writeVerdict();
+    verdicts.addVerdict(verdict);
   }
 
   /** Gives the default verdict to those of the first {@code endCount} requests that have none. */
   void addDefaults(long endCount) {
     duplicates.addSearchCredit((int) (endCount - addedCount));
-    defaultCount += (int) (endCount - addedCount);
+    verdicts.addDefaults((int) (endCount - addedCount));
     addedCount = endCount;
   }
 
@@ -335,11 +337,7 @@ public final class VerdictWriter {
 
   /** Ends the open entry, and writes its verdicts with their length. */
   public void finishEntry(ByteWriter entry) {
-    beginVerdicts();
-    entry.writeVarInt(verdicts.getLength());
-    entry.writeBytes(verdicts);
-    verdicts.clear();
-    defaultCount = 0;
+    verdicts.drainVerdicts(entry);
     entryEnds.addLong(addedCount);
   }
 
@@ -379,14 +377,14 @@ public final class VerdictWriter {
   }
 
   /** Captures at least the keys that {@link #inFlightKeys} lacks. */
-  private AppliedIdFilter.@Nullable State captureReleasedKeys() {
+  private @Nullable CapturedKeys captureReleasedKeys() {
     long releasedCount = inFlightKeys.getReleasedCount();
     if (Math.max(releasedCount, outdatedCount) > storedCount) {
       keys.setFlushDeferred(isFlushed(releasedCount));
       keys.flushIfAny();
       keys.setFlushDeferred(false);
     }
-    return keys.captureFilterState();
+    return keys.captureKeys();
   }
 
   /** Returns the number of requests whose keys have been added. */
@@ -421,6 +419,10 @@ public final class VerdictWriter {
     verdict.setDefault();
     if (appliedCount < outdatedCount) {
       verdict.setUnresolved();
+      return true;
+    }
+    if (uses.ownUse != null) {
+      duplicates.setRepeat(request, uses.ownUse, verdict);
       return true;
     }
     if (!resolveOwnId(request, uses.ownUser, uses.ownCarrier, isUnused)) {
@@ -567,25 +569,6 @@ public final class VerdictWriter {
   private boolean needsOriginalLookup(OrderRequest request) {
     return request.hasOriginalId()
         && !(originalLive.test(request) && days.getDayEnds().isOfOpenDay(request));
-  }
-
-  private void writeVerdict() {
-    beginVerdicts();
-    if (verdict.isDefault()) {
-      defaultCount++;
-      return;
-    }
-    verdicts.writeVarInt(defaultCount);
-    verdict.writeTo(verdicts);
-    defaultCount = 0;
-  }
-
-  /** Days only advance, so those of the first verdict show whether any is outdated. */
-  private void beginVerdicts() {
-    if (verdicts.isEmpty()) {
-      verdicts.writeVarInt(days.getOpenDay());
-      verdicts.writeVarInt(days.getArchivedDay());
-    }
   }
 
   private long hashId(OrderRequest request, ClientOrderId id) {

@@ -24,6 +24,7 @@ final class Workers {
   private final WorkerTasks tasks;
   private int lookupWorkerIndex;
   private boolean applySuspended;
+  private FileLease lease = new FileLease();
 
   Workers(Replica replica, Executor loop) {
     this.replica = replica;
@@ -57,10 +58,18 @@ final class Workers {
     tasks.runTask(worker, task, onDone);
   }
 
+  /** Returns a lease that ends with the next call, {@link #awaitQueuedTasks} or {@link #stop}. */
+  FileLease renewLease() {
+    lease.revoke();
+    lease = new FileLease();
+    return lease;
+  }
+
   /**
    * Runs {@code onDone} on the loop once the readers and the writer have run their queued tasks.
    */
   void awaitQueuedTasks(Runnable onDone) {
+    lease.revoke();
     List<Executor> awaited =
         new ArrayList<>(List.of(writer, queryWorker, reportWorker, operatorWorker));
     awaited.addAll(lookupWorkers);
@@ -91,6 +100,7 @@ final class Workers {
   }
 
   void stop() {
+    lease.revoke();
     tasks.stop();
   }
 }

@@ -5,6 +5,7 @@ import static com.rivanne.matching.Requests.createCancel;
 import static com.rivanne.matching.Requests.createMassCancel;
 import static com.rivanne.matching.Requests.createSell;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.codec.ByteReader;
@@ -229,6 +230,68 @@ class EntryBuilderTest {
   }
 
   @Test
+  void shouldSearchForAnOldRetryWhileADraftIsPrepared() {
+    List<Result> firstResults = submitStoredOrders();
+    EntryDraft draft = releaseDraft(List.of(createTradingOrder(1, -2)));
+
+    draft.prepareEntries();
+    shard.setCacheHitProbability(0);
+    shard.getBuilder().acquireDraft();
+
+    assertThat(shard.getBuilder().openDraftEntry(draft)).isEqualTo(1);
+    assertThat(shard.applyEntry(shard.getBuilder().takeEntry(0, false, 0).toByteArray()))
+        .containsExactly(firstResults.get(1));
+  }
+
+  @Test
+  void shouldReadNoClosedFileForADraftOfAStoppedShard() {
+    submitStoredOrders();
+    EntryDraft draft = releaseDraft(List.of(createTradingOrder(1, -2)));
+
+    shard.restartFromSnapshot();
+
+    assertThatNoException().isThrownBy(draft::prepareEntries);
+  }
+
+  @Test
+  void shouldReadNoMergedSegmentForADraft() {
+    List<Result> firstResults = submitStoredOrders();
+    assertThat(shard.getBuilder().enableDrafts()).isTrue();
+    List<byte[]> entries =
+        createTradingOrders(ORDER_COUNT, 3 * ORDER_COUNT, -2).stream()
+            .map(shard::buildEntry)
+            .toList();
+    EntryDraft draft = releaseDraft(List.of(createTradingOrder(1, -2)));
+
+    shard.applyOwnEntries(entries);
+    shard.awaitWorkers();
+    draft.prepareEntries();
+
+    assertThat(shard.applyOwnEntries(List.of(takeEntry(draft))))
+        .containsExactly(firstResults.get(1));
+  }
+
+  @Test
+  void shouldFindTheIdsOfAnUnfinishedFlushInADraft() {
+    EntryBuilder builder = shard.getBuilder();
+    assertThat(builder.enableDrafts()).isTrue();
+    builder.lendKeyFlush().run();
+    builder.lendKeyFlush().run();
+    List<OrderRequest> orders =
+        IntStream.range(0, 40).mapToObj(index -> createBid(1000 - index)).toList();
+    List<byte[]> entries = orders.stream().map(shard::buildEntry).toList();
+    List<Result> firstResults = new ArrayList<>(shard.applyOwnEntries(entries.subList(0, 20)));
+    Runnable unfinishedFlush = builder.lendKeyFlush();
+    firstResults.addAll(shard.applyOwnEntries(entries.subList(20, 40)));
+    EntryDraft draft = releaseDraft(orders);
+
+    draft.prepareEntries();
+    unfinishedFlush.run();
+
+    assertThat(shard.applyOwnEntries(List.of(takeEntry(draft)))).isEqualTo(firstResults);
+  }
+
+  @Test
   void shouldFindTheIdsOfATableThatIsWrittenWhileADraftIsPrepared() {
     List<OrderRequest> orders = createTradingOrders(0, 10, -2);
     List<Result> firstResults = orders.stream().map(shard::submitRequest).toList();
@@ -364,6 +427,16 @@ class EntryBuilderTest {
 
   private ByteReader encodeBatch(List<OrderRequest> requests) {
     return new ByteReader(shard.encodeRecords(requests).toByteArray());
+  }
+
+  /** Submits orders with falling IDs, and leaves the file of the first open and cached. */
+  private List<Result> submitStoredOrders() {
+    List<Result> results =
+        createTradingOrders(0, ORDER_COUNT, -2).stream().map(shard::submitRequest).toList();
+    shard.awaitWorkers();
+    shard.setCacheHitProbability(1);
+    shard.queryOrder(createTradingOrder(0, -2).getFirm(), 0, getId(0, -2));
+    return results;
   }
 
   private EntryDraft releaseDraft(List<OrderRequest> requests) {

@@ -48,6 +48,7 @@ final class TestShard implements ReportSink {
 
   private final Simulator simulator;
   private final SimulatedHost host;
+  private final MemoryDisk disk;
   private final SnapshotStore store;
   private final List<ExecutionReport> reports = new ArrayList<>();
   private final PrefetchedRequests prefetched = new PrefetchedRequests();
@@ -79,7 +80,8 @@ final class TestShard implements ReportSink {
   TestShard(long seed, ShardLimits limits, int clusterVersion) {
     simulator = new Simulator(seed);
     host = simulator.startNode(0, 1);
-    store = new SnapshotStore(new MemoryDisk(seed).getRoot());
+    disk = new MemoryDisk(seed);
+    store = new SnapshotStore(disk.getRoot());
     startState(null);
     applyEntry(ShardEntries.encodeRaiseVersion(clusterVersion));
     applyEntry(ShardEntries.encodeConfigure(new ShardConfig(FIRM_COUNT, INSTRUMENTS, limits)));
@@ -114,6 +116,10 @@ final class TestShard implements ReportSink {
 
   void setSuspensionListener(Runnable listener) {
     suspensionListener = listener;
+  }
+
+  void setCacheHitProbability(double probability) {
+    disk.setCacheHitProbability(probability);
   }
 
   void setGracePeriodMs(int value) {

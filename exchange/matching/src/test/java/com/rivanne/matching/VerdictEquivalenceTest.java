@@ -128,6 +128,7 @@ class VerdictEquivalenceTest {
   private void runStepsWithDrafts(int seed) {
     usesDrafts = true;
     drawsExtensions = seed % 2 == 0;
+    leader.setCacheHitProbability(seed % 3 == 0 ? 0 : 0.95);
     proposeEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
     applyEntries(1);
     runSteps(seed);

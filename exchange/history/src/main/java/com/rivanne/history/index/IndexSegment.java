@@ -51,6 +51,19 @@ public final class IndexSegment {
     return (bitsPerId << getIdCountLog2(layout, level)) / Byte.SIZE;
   }
 
+  /** Returns those of {@code segments} that may list {@code hash} from a block on, last first. */
+  public static List<IndexSegment> selectSegments(
+      List<IndexSegment> segments, long hash, long firstBlock) {
+    List<IndexSegment> found = new ArrayList<>();
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      IndexSegment segment = segments.get(index);
+      if (segment.mightContain(hash) && !segment.endsBefore(firstBlock)) {
+        found.add(segment);
+      }
+    }
+    return found;
+  }
+
   /** Returns the heap that the filters take once the segment has all its runs. */
   public long getFilterBytes() {
     return filterBytes;

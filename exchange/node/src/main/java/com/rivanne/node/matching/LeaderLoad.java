@@ -2,8 +2,8 @@ package com.rivanne.node.matching;
 
 /**
  * What a shard's leader has done since its term began, or in some interval. A leader is <i>hot</i>
- * if it could soon fill its event loop alone. Offloading hardly changes any count, so it cannot
- * end the condition that started it.
+ * if it could soon fill its event loop alone. Offloading hardly changes any count, so it cannot end
+ * the condition that started it.
  *
  * @param requestCount the requests that it has received
  * @param applyNs the time that it has spent applying them
@@ -22,7 +22,10 @@ record LeaderLoad(long requestCount, long applyNs, long admissionNs) {
   private static final double MIN_RATE_SHARE = 0.25;
 
   LeaderLoad subtractLoad(LeaderLoad earlier) {
-    return new LeaderLoad(requestCount - earlier.requestCount, applyNs - earlier.applyNs, admissionNs - earlier.admissionNs);
+    return new LeaderLoad(
+        requestCount - earlier.requestCount,
+        applyNs - earlier.applyNs,
+        admissionNs - earlier.admissionNs);
   }
 
   /** Returns whether this load of {@code elapsedNs} makes a leader hot, or keeps it so. */
