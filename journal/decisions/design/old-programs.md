@@ -7,6 +7,7 @@
 | The Java client's check for a gateway without packed requests | Deleted | Only release 0.1.0 has such a gateway |
 | Optional trailing fields in node status, keepalives and clock samples | Deleted | An upgrade is a full stop, and the preamble refuses another release |
 | A gateway's answers to clients of schema version 0 | Kept | The protocol's page of release 0.3.0 promises them, and no user would gain from the break |
+| The Java client's test of whether a snapshot has a trade count | Kept | The flag is part of the wire format. Without the test, a gateway of release 0.2.0 would cause false calls of `onTradeGap`, and no error. |
 | The writer of cursors without a cluster ID | Kept | A stored cursor that names no cluster must stay so when it is stored again |
 | Readers of old blocks, indexes and snapshots | Kept, as package-private `Legacy` classes | Stored data must open |
 
