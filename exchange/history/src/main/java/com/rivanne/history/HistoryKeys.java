@@ -84,6 +84,12 @@ final class HistoryKeys {
     return risingIds.getHighestIds().captureCopy();
   }
 
+  /** The spans that have ended keep their format, whether or not they were flushed. */
+  void enableGroupedPages() {
+    flushBuffer();
+    risingIds.enableGroupedPages();
+  }
+
   /**
    * Returns a task that flushes the buffered keys, which any thread may run at any time, or none.
    * Nothing that an accessor has returned may be used afterwards.

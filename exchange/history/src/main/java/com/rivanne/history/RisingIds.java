@@ -49,6 +49,7 @@ final class RisingIds {
   private final CounterFilter rangeCounters = new CounterFilter();
   private long spanFirstBlock;
   private boolean enabled;
+  private int pageVersion = SpanPage.FLAT_VERSION;
 
   // Only written, so that the compiler cannot remove the loads of preloadSpanCounters.
   @SuppressWarnings("UnusedVariable")
@@ -63,6 +64,11 @@ final class RisingIds {
   void enableOmission() {
     enabled = true;
     spanFirstBlock = log.getOpenBlockNumber() - log.getOpenBlockNumber() % spans.getBlocksPerSpan();
+  }
+
+  /** Applies to the open span and all later ones. */
+  void enableGroupedPages() {
+    pageVersion = SpanPage.GROUPED_VERSION;
   }
 
   boolean startsSpan(long block) {
@@ -333,7 +339,7 @@ final class RisingIds {
     for (int counter : counters) {
       lowestUnindexedIds.setWord(counter, getLastBlock(counter, highestIds.getWord(counter)));
     }
-    Span.Builder span = new Span.Builder(spans.getPageCount());
+    Span.Builder span = new Span.Builder(spans.getPageCount(), pageVersion);
     for (int counter : counters) {
       long word = highestIds.getWord(counter);
       span.addCounter(counter, highestIds.getId(counter), word >>> BLOCKS_SHIFT);

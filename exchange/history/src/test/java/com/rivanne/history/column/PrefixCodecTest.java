@@ -1,0 +1,72 @@
+package com.rivanne.history.column;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.MalformedDataException;
+import com.rivanne.protocol.ClientOrderId;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PrefixCodecTest {
+  private static final int BASE_OFFSET = 3;
+  private static final String LONGEST_TEXT = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMN";
+
+  private final PrefixCodec codec = new PrefixCodec();
+  private final long[] base = new long[BASE_OFFSET + ClientOrderId.TEXT_WORD_COUNT];
+
+  @Test
+  void shouldRoundTripEveryPrefixAndLength() {
+    for (int baseLength = 1; baseLength <= ClientOrderId.MAX_LENGTH; baseLength++) {
+      ClientOrderId.of(LONGEST_TEXT.substring(0, baseLength)).copyTextWords(base, BASE_OFFSET);
+      for (int length = 1; length <= ClientOrderId.MAX_LENGTH; length++) {
+        for (int prefixLength = 0; prefixLength <= length; prefixLength++) {
+          String text = LONGEST_TEXT.substring(0, prefixLength) + "-".repeat(length - prefixLength);
+          int omittedCount = Math.max(0, Math.min(prefixLength, baseLength) - 1);
+
+          assertThat(assertRoundTrip(ClientOrderId.of(text))).hasSize(1 + length - omittedCount);
+        }
+      }
+    }
+  }
+
+  @Test
+  void shouldRoundTripNumbersAndTextThatStartsLikeOne() {
+    ClientOrderId.of("12345x").copyTextWords(base, BASE_OFFSET);
+
+    assertThat(assertRoundTrip(ClientOrderId.of(12_345))).hasSize(3);
+    assertThat(assertRoundTrip(ClientOrderId.of(Long.MAX_VALUE))).hasSize(10);
+    assertThat(assertRoundTrip(ClientOrderId.of("12345y"))).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0000, numeric client order ID 0 is not positive",
+    "412878, prefix length 40 and suffix length 1 exceed the 40 characters of a client order ID",
+    "4000, client order ID length 0 is outside 1..40",
+    "410478, client order ID has the unprintable byte 0"
+  })
+  void shouldRefuseMalformedBytes(String hex, String expectedMessage) {
+    ClientOrderId.of("abc").copyTextWords(base, BASE_OFFSET);
+    ByteReader source = new ByteReader(HexFormat.of().parseHex(hex));
+
+    assertThatThrownBy(() -> codec.readId(source, base, BASE_OFFSET, new ClientOrderId()))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessage(expectedMessage);
+  }
+
+  private byte[] assertRoundTrip(ClientOrderId id) {
+    ByteWriter encoded = new ByteWriter();
+    codec.writeId(id, base, BASE_OFFSET, encoded);
+    ByteReader source = new ByteReader(encoded.toByteArray());
+    ClientOrderId decoded = new ClientOrderId();
+    new PrefixCodec().readId(source, base, BASE_OFFSET, decoded);
+    assertThat(decoded).isEqualTo(id);
+    assertThat(source.hasRemaining()).isFalse();
+    return encoded.toByteArray();
+  }
+}
