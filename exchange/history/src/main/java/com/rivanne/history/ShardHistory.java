@@ -159,7 +159,10 @@ public final class ShardHistory {
     duplicates.enableSendDayCheck();
   }
 
-  /** Starts to write the blocks and spans of cluster version 5, which no snapshot records. Idempotent. */
+  /**
+   * Starts to write the blocks and spans of cluster version 5, which no snapshot records.
+   * Idempotent.
+   */
   public void enableVersion5() {
     log.raiseBlockVersion(EventFormat.MASKED_VERSION);
     keys.enableGroupedPages();

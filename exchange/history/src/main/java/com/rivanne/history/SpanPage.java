@@ -133,7 +133,8 @@ final class SpanPage {
     }
     long difference = WordPacker.encodeSigned(id.getNumber() - previousNumber);
     boolean isRelative = difference >= 0 && difference < id.getNumber();
-    page.writeVarLongPair(header + (isRelative ? 1L : 0L), isRelative ? difference : id.getNumber());
+    page.writeVarLongPair(
+        header + (isRelative ? 1L : 0L), isRelative ? difference : id.getNumber());
     previousNumber = id.getNumber();
   }
 

@@ -82,7 +82,8 @@ class SpanPageTest {
             : ClientOrderId.of("x".repeat(1 + random.nextInt(21)) + number);
     long blockMask = 1L << random.nextInt(Span.MAX_BLOCK_COUNT);
     if (random.nextBoolean()) {
-      blockMask |= random.nextLong() >>> random.nextInt(Long.SIZE - Span.MAX_BLOCK_COUNT, Long.SIZE);
+      blockMask |=
+          random.nextLong() >>> random.nextInt(Long.SIZE - Span.MAX_BLOCK_COUNT, Long.SIZE);
     }
     return new Span.Row(new Span.Blocks(FIRST_BLOCK, blockMask), id);
   }

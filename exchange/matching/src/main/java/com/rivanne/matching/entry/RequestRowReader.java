@@ -6,6 +6,7 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.LittleEndian;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.history.column.PrefixCodec;
 import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.OrderRequest;
 
@@ -14,6 +15,7 @@ import com.rivanne.protocol.OrderRequest;
  * read exactly once. Reusable and not thread-safe.
  */
 public final class RequestRowReader {
+  private final PrefixCodec prefixCodec = new PrefixCodec();
   private int remainingCount;
   private int suffixEndOffset;
   // In bits from the start of the entry's array.
@@ -105,10 +107,13 @@ public final class RequestRowReader {
   /** Reads the aliases of the next rows into the CPU cache, with overlapping misses. */
   private void preloadAliases(byte[] bytes, StreamAliases aliases, int count) {
     int rowWidth = headWidth + stepsWidth;
-    long position = nextRowPosition + flagsWidth;
+    long position = nextRowPosition;
     long sum = 0;
     for (int index = 0; index < count; index++, position += rowWidth) {
-      sum += aliases.preloadAlias((int) getBits(bytes, position) & aliasMask);
+      long head = getBits(bytes, position);
+      int alias = (int) (head >>> flagsWidth) & aliasMask;
+      int textCount = Integer.signum((int) head & flagsMask & RowFormat.TEXT_IDS);
+      sum += aliases.preloadAlias(alias) + aliases.preloadText(alias * textCount);
     }
     loadSink = sum;
   }
@@ -128,11 +133,11 @@ public final class RequestRowReader {
     return true;
   }
 
-  private static void readSuffixIds(
+  private void readSuffixIds(
       ByteReader entry, int flags, StreamAliases aliases, RequestRecord record) {
     OrderRequest request = record.getRequest();
     if ((flags & RowFormat.TEXT_IDS) != 0) {
-      RequestRecord.readIds(entry, request);
+      aliases.readTextIds(record.getAlias(), entry, prefixCodec, request);
       return;
     }
     long id = entry.readLong();

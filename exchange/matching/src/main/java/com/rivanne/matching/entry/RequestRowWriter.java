@@ -8,6 +8,7 @@ import static com.rivanne.matching.entry.RowFormat.createMask;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.history.column.PrefixCodec;
 import com.rivanne.protocol.ExtensionCodec;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public final class RequestRowWriter {
   private final StreamAliases aliases = new StreamAliases();
   private final AliasIndex index;
   private final ByteWriter suffixes = new ByteWriter();
+  private final PrefixCodec prefixCodec = new PrefixCodec();
   private int[] rows = new int[8 * FIELD_COUNT];
   private int rowCount;
 
@@ -64,7 +66,10 @@ public final class RequestRowWriter {
   public void preloadAliases(RequestRecord[] records, int count) {
     long sum = 0;
     for (int position = 0; position < count; position++) {
-      sum += aliases.preloadAlias(index.guessAlias(records[position].getStreamId()));
+      int alias = index.guessAlias(records[position].getStreamId());
+      int textCount =
+          Integer.signum(records[position].getRequest().getClientOrderId().getTextLength());
+      sum += aliases.preloadAlias(alias) + aliases.preloadText(alias * textCount);
     }
     loadSink = sum;
   }
@@ -239,7 +244,7 @@ public final class RequestRowWriter {
     long stepBits = getMagnitude(idStep) | getMagnitude(originalIdStep);
     if ((stepBits >>> (RowFormat.MAX_ID_STEP_WIDTH - 1) | textLengthBits) != 0) {
       rows[offset + ID_STEP] = 0;
-      return textLengthBits == 0 ? addWideIds(alias, request) : addTextIds(request);
+      return textLengthBits == 0 ? addWideIds(alias, request) : addTextIds(alias, request);
     }
     aliases.setBaseId(alias, id);
     rows[offset + ID_STEP] = (int) idStep;
@@ -259,8 +264,8 @@ public final class RequestRowWriter {
     return WIDE_IDS;
   }
 
-  private int addTextIds(OrderRequest request) {
-    RequestRecord.writeIds(suffixes, request);
+  private int addTextIds(int alias, OrderRequest request) {
+    aliases.writeTextIds(alias, request, prefixCodec, suffixes);
     return TEXT_IDS;
   }
 

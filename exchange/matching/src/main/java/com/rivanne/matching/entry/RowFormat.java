@@ -21,7 +21,9 @@ package com.rivanne.matching.entry;
  * {@code OrderRequest.getAttributes} and the constants from {@link #WIDE_IDS} on.
  *
  * <p>A step is a difference in two's complement. The sequence's is from the one that follows the
- * stream's previous one, the own ID's from the stream's base ID, and the original's from the own.
+ * stream's previous one, the own ID's from the stream's base ID, and the original's from the own. A
+ * text ID omits the prefix that it shares with the stream's latest own text ID, which for an
+ * original ID can be that of its own request.
  *
  * <table>
  *   <caption>Measured sizes</caption>
@@ -29,11 +31,10 @@ package com.rivanne.matching.entry;
  *   <tr><td>{@code open}<td>13.0<td>10.5<td>10.0
  *   <tr><td>{@code quoting}<td>13.0<td>11.2<td>11.4
  *   <tr><td>Random 63-bit IDs<td>18.9<td>16.1<td>15.4
- *   <tr><td>Text IDs of 20 and 32 characters<td>33.8<td>31.0<td>30.3
  * </table>
  *
  * <p>These are the payloads that the {@code Shard} benchmark records at those mean sizes, with 256
- * streams.
+ * streams. A text ID takes one or two bytes more than the characters that it does not omit.
  */
 final class RowFormat {
   static final int MAX_ID_STEP_WIDTH = 31;

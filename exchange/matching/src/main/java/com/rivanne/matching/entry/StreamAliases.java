@@ -1,9 +1,13 @@
 package com.rivanne.matching.entry;
 
+import static com.rivanne.protocol.ClientOrderId.TEXT_WORD_COUNT;
+
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.history.column.PrefixCodec;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -40,6 +44,8 @@ public final class StreamAliases {
   private long[] words = new long[INITIAL_CAPACITY * ALIAS_WORDS];
   // Separate, so that other streams take half a cache line.
   private long[] sessions = new long[INITIAL_CAPACITY * SESSION_WORDS];
+  // The base of each alias for the PrefixCodec. Empty until an ID is text.
+  private long[] texts = {};
   private int aliasCount;
   // Unlike the length of an array, it is known without a cache miss.
   private int aliasMask = INITIAL_CAPACITY - 1;
@@ -67,6 +73,15 @@ public final class StreamAliases {
     return words[offset] + words[offset + ALIAS_WORDS - 1];
   }
 
+  /**
+   * As {@link #preloadAlias}, for the base of its text IDs. Callers pass 0 for a row without text,
+   * which saves an unpredictable branch.
+   */
+  long preloadText(int alias) {
+    int offset = (alias & aliasMask) * TEXT_WORD_COUNT;
+    return offset < texts.length ? texts[offset] + texts[offset + TEXT_WORD_COUNT - 1] : 0;
+  }
+
   /** Redefines {@code alias}, or adds it if it is the lowest undefined one. */
   void defineAlias(int alias, RequestRecord record) {
     if (alias >= aliasCount) {
@@ -84,6 +99,31 @@ public final class StreamAliases {
             | (hasSession ? HAS_SESSION : 0);
     sessions[alias * SESSION_WORDS + SESSION_ID] = hasSession ? record.getSessionId() : 0;
     sessions[alias * SESSION_WORDS + GRACE_PERIOD_MS] = hasSession ? record.getGracePeriodMs() : 0;
+    // The leader's table lacks the text that an earlier leader left under this alias.
+    if (texts.length > 0) {
+      Arrays.fill(texts, alias * TEXT_WORD_COUNT, (alias + 1) * TEXT_WORD_COUNT, 0);
+    }
+    offerText(alias, request.getClientOrderId());
+  }
+
+  /** Appends the IDs of a request of {@code alias}, of which at least one is text. */
+  void writeTextIds(int alias, OrderRequest request, PrefixCodec codec, ByteWriter target) {
+    int offset = alias * TEXT_WORD_COUNT;
+    codec.writeId(request.getClientOrderId(), reserveTexts(), offset, target);
+    offerText(alias, request.getClientOrderId());
+    if (request.hasOriginalId()) {
+      codec.writeId(request.getOriginalClientOrderId(), texts, offset, target);
+    }
+  }
+
+  /** Reads the output of {@link #writeTextIds} into a request that has its attributes already. */
+  void readTextIds(int alias, ByteReader source, PrefixCodec codec, OrderRequest request) {
+    int offset = alias * TEXT_WORD_COUNT;
+    codec.readId(source, reserveTexts(), offset, request.getClientOrderId());
+    offerText(alias, request.getClientOrderId());
+    if (request.hasOriginalId()) {
+      codec.readId(source, texts, offset, request.getOriginalClientOrderId());
+    }
   }
 
   /** Returns whether {@link #copyNextRequest} would give {@code record} its day and session. */
@@ -149,10 +189,13 @@ public final class StreamAliases {
     int count = aliasCount;
     long[] wordsCopy = Arrays.copyOf(words, count * ALIAS_WORDS);
     long[] sessionsCopy = Arrays.copyOf(sessions, count * SESSION_WORDS);
+    long[] textsCopy = Arrays.copyOf(texts, Math.min(texts.length, count * TEXT_WORD_COUNT));
     return writer -> {
       writer.writeVarInt(count);
       Arrays.stream(wordsCopy).forEach(writer::writeVarLong);
       Arrays.stream(sessionsCopy).forEach(writer::writeVarLong);
+      writer.writeBoolean(textsCopy.length > 0);
+      Arrays.stream(textsCopy).forEach(writer::writeVarLong);
     };
   }
 
@@ -167,6 +210,26 @@ public final class StreamAliases {
     for (int offset = 0; offset < aliasCount * SESSION_WORDS; offset++) {
       sessions[offset] = reader.readVarLong();
     }
+    if (reader.readBoolean()) {
+      reserveTexts();
+      for (int offset = 0; offset < aliasCount * TEXT_WORD_COUNT; offset++) {
+        texts[offset] = reader.readVarLong();
+      }
+    }
+  }
+
+  /** Makes {@code id} the base of the alias's text IDs, unless it is a number. */
+  private void offerText(int alias, ClientOrderId id) {
+    if (!id.isNumber()) {
+      id.copyTextWords(reserveTexts(), alias * TEXT_WORD_COUNT);
+    }
+  }
+
+  private long[] reserveTexts() {
+    if (texts.length == 0) {
+      texts = new long[(aliasMask + 1) * TEXT_WORD_COUNT];
+    }
+    return texts;
   }
 
   private void checkDefined(int alias) {
@@ -184,6 +247,7 @@ public final class StreamAliases {
     if (aliasCount++ * ALIAS_WORDS == words.length) {
       words = Arrays.copyOf(words, 2 * words.length);
       sessions = Arrays.copyOf(sessions, 2 * sessions.length);
+      texts = Arrays.copyOf(texts, 2 * texts.length);
       aliasMask = 2 * aliasMask + 1;
     }
   }

@@ -93,6 +93,17 @@ class RowFormatTest {
   }
 
   @Test
+  void shouldOmitThePrefixOfEachStreamsTextIds() {
+    assertRoundTrip(createOrders(2, 1));
+    int numericLength = assertRoundTrip(createOrders(2, 2)).length;
+    writer = new RequestRowWriter(1);
+    assertRoundTrip(createTextOrders(1));
+
+    // Each has two lengths and one character, and the flags take less than two bytes more.
+    assertThat(assertRoundTrip(createTextOrders(2))).hasSizeLessThan(numericLength + 2 * (3 + 2));
+  }
+
+  @Test
   void shouldKeepTheAliasesOfManyActiveStreamsUpToTheLimit() {
     int streamCount = StreamAliases.MAX_ALIAS_COUNT;
     assertRoundTrip(createOrders(streamCount, 1));
@@ -173,6 +184,13 @@ class RowFormatTest {
         .toList();
   }
 
+  private static List<RequestRecord> createTextOrders(long sequence) {
+    List<RequestRecord> records = createOrders(2, sequence);
+    records.get(0).getRequest().getClientOrderId().setText("ACME-20270110-00000" + sequence);
+    records.get(1).getRequest().getClientOrderId().setText("desk7/equities/" + sequence);
+    return records;
+  }
+
   private static RequestRecord createOrder(long streamId, long sequence, long id) {
     RequestRecord record = new RequestRecord().setStreamPosition(streamId, sequence, false);
     OrderRequest request = record.getRequest().setFirm(20_000).setInstrumentId(1_200);
@@ -205,7 +223,7 @@ class RowFormatTest {
 
   private void drawId(ClientOrderId id) {
     if (random.nextInt(outlierInterval) == 0) {
-      id.setText("id" + random.nextLong());
+      id.setText("i".repeat(1 + random.nextInt(20)) + random.nextLong());
     } else {
       id.setNumber(Math.max(1, drawValue(random.nextInt(1000)) & Long.MAX_VALUE));
     }
