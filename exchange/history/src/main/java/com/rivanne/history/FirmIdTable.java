@@ -345,7 +345,8 @@ final class FirmIdTable {
     return idCount[0];
   }
 
-  private long getReference(int counter) {
+  /** Returns the counter's number, or a word with the sort key of its text. */
+  long getReference(int counter) {
     return getField(counter, 0);
   }
 

@@ -84,10 +84,10 @@ final class HistoryKeys {
     return risingIds.getHighestIds().captureCopy();
   }
 
-  /** The spans that have ended keep their format, whether or not they were flushed. */
-  void enableGroupedPages() {
+  /** Earlier keys and spans follow the earlier rules, whether or not they were flushed. */
+  void enableVersion5() {
     flushBuffer();
-    risingIds.enableGroupedPages();
+    risingIds.enableVersion5();
   }
 
   /**

@@ -14,6 +14,7 @@ final class KeyRecords {
 
   private static final int LENGTH_BITS = 6;
   private static final int LENGTH_SHIFT = Long.SIZE - 1 - LENGTH_BITS;
+  private static final int CHARACTER_BITS = 7;
   private static final int WORD_COUNT_SHIFT = 28;
   private static final int TEXT_WORDS = ClientOrderId.TEXT_WORD_COUNT;
 
@@ -78,6 +79,14 @@ final class KeyRecords {
     long characters = Long.reverseBytes(id.getTextWord(0)) >>> LENGTH_BITS;
     return (Long.MIN_VALUE | ((long) id.getTextLength() << LENGTH_SHIFT) | characters)
         & SORT_KEY_MASK;
+  }
+
+  static int getLength(long sortKey) {
+    return (int) (sortKey >>> LENGTH_SHIFT) & ((1 << LENGTH_BITS) - 1);
+  }
+
+  static int getFirstCharacter(long sortKey) {
+    return (int) (sortKey >>> (LENGTH_SHIFT - CHARACTER_BITS)) & ((1 << CHARACTER_BITS) - 1);
   }
 
   /** Reads the memory of the next {@code count} records, and returns an arbitrary value. */

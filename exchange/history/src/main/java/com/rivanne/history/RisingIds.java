@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * and the blocks that have its IDs, in 16 pages of the block log {@code spans}. An interpolation
  * search over spans and then blocks finds an ID. After an ID that does not rise, the firm's IDs are
  * indexed until 127 have risen in a row again.
+ *
+ * <p>From cluster version 5 on, an ID is also indexed if it {@linkplain IdJumps jumps} from the
+ * highest unindexed one. Otherwise a firm that changes its scheme would stretch the range, and each
+ * of its new IDs inside that would need a search.
  */
 final class RisingIds {
   // Random IDs rise this often in a row for one counter in 5,040.
@@ -50,6 +54,7 @@ final class RisingIds {
   private long spanFirstBlock;
   private boolean enabled;
   private int pageVersion = SpanPage.FLAT_VERSION;
+  private boolean indexesJumps;
 
   // Only written, so that the compiler cannot remove the loads of preloadSpanCounters.
   @SuppressWarnings("UnusedVariable")
@@ -66,9 +71,10 @@ final class RisingIds {
     spanFirstBlock = log.getOpenBlockNumber() - log.getOpenBlockNumber() % spans.getBlocksPerSpan();
   }
 
-  /** Applies to the open span and all later ones. */
-  void enableGroupedPages() {
+  /** Starts to index jumps, and to write the open span and all later ones in groups. */
+  void enableVersion5() {
     pageVersion = SpanPage.GROUPED_VERSION;
+    indexesJumps = true;
   }
 
   boolean startsSpan(long block) {
@@ -107,7 +113,11 @@ final class RisingIds {
       int row = KeyRecords.getRowOffset(words[offset]);
       long value = words[offset + 1];
       // Most IDs are numbers that extend a full streak.
-      if (row >= 0 && row < rows.length && value > rows[row] && isUnindexed(rows[row + 1])) {
+      if (row >= 0
+          && row < rows.length
+          && value > rows[row]
+          && value - rows[row] <= IdJumps.MAX_NUMBER_STEP
+          && isUnindexed(rows[row + 1])) {
         rows[row] = value;
         rows[row + 1] |= blockBit;
         counterBits[row >>> 6] |= 1L << row;
@@ -153,8 +163,9 @@ final class RisingIds {
       return false;
     }
     long[] rows = highestIds.getWritableRows(counter);
-    if (number <= rows[counter]) {
+    if (number <= rows[counter] || wouldStretchRange(counter, rows[counter + 1], number)) {
       endStreak(counter, rows[counter + 1]);
+      rows[counter] = Math.max(rows[counter], number);
       return false;
     }
     rows[counter] = number;
@@ -168,11 +179,25 @@ final class RisingIds {
     }
     long[] rows = highestIds.getWritableRows(counter);
     int row = FirmIdTable.getOffset(counter);
+    if (wouldStretchRange(counter, rows[row + 1], value)) {
+      endStreak(counter, rows[row + 1]);
+      highestIds.raiseText(row, texts, value);
+      return false;
+    }
     if (!highestIds.raiseText(row, texts, value)) {
       endStreak(counter, rows[row + 1]);
       return false;
     }
     return extendStreak(rows, counter, blockBit);
+  }
+
+  /** Returns whether a {@link KeyRecords} value is a jump that would be unindexed if it rose. */
+  private boolean wouldStretchRange(int counter, long word, long value) {
+    if (!indexesJumps || (word & UNINDEXED) < UNINDEXED - 1) {
+      return false;
+    }
+    FirmIdTable rangeEnds = isUnindexed(word) ? highestIds : highestUnindexedIds;
+    return IdJumps.isJump(rangeEnds.getReference(counter), value);
   }
 
   /** Notes an ID that a cancel has used up, which the caller adds to the index. */

@@ -165,7 +165,7 @@ public final class ShardHistory {
    */
   public void enableVersion5() {
     log.raiseBlockVersion(EventFormat.MASKED_VERSION);
-    keys.enableGroupedPages();
+    keys.enableVersion5();
   }
 
   /** Gives the index its secret, unless it has one. Cluster version 4. */
