@@ -448,4 +448,8 @@
     <field name="maxGrossExposure" id="5" type="int64" description="0 for no limit"/>
     <field name="maxNetExposure" id="6" type="int64" description="Limits both the long and the short exposure; 0 for no limit"/>
   </sbe:message>
+
+  <sbe:message name="Standby" id="27" sinceVersion="2" description="Client: restarts the logon timeout of a connection that it keeps for a failover. Heartbeat answers">
+    <data name="token" id="1" type="shortText"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -42,6 +42,8 @@ public final class ClientSession {
   private final long streamId;
   private final SessionListener listener;
   private final GatewayLink link;
+  private final RequestRate requestRate = new RequestRate();
+  private final StandbyKeeper standbyKeeper;
   private final GatewayProbe probe;
   private final GatewayDirectory directory = new GatewayDirectory();
   private final @Nullable KeepaliveLink keepalive; // Only with cancel-on-disconnect in the options.
@@ -61,11 +63,12 @@ public final class ClientSession {
     this.resources = resources;
     this.listener = listener;
     streamId = resources.loop.getRandom().nextLong();
-    link = new GatewayLink(resources, gateways, options, new LinkHandler());
+    standbyKeeper = new StandbyKeeper(resources, token);
+    link = new GatewayLink(resources, gateways, options, standbyKeeper, new LinkHandler());
     logon = new SessionLogon(resources, link, token, streamId, new LogonListener());
     logon.setCancelOnDisconnect(options.cancelOnDisconnect());
     subscriptions = new SessionSubscriptions(resources, link, logon, listener);
-    probe = new GatewayProbe(resources, link, token, this::returnToPreferredGateway);
+    probe = new GatewayProbe(resources, link, token, requestRate, this::returnToPreferredGateway);
     keepalive =
         options.cancelOnDisconnect() == null
             ? null
@@ -130,6 +133,7 @@ public final class ClientSession {
         || (request.hasOriginalId() && request.getOriginalClientOrderId().isEmpty())) {
       throw new IllegalArgumentException("a client order ID is missing in " + request);
     }
+    requestRate.countRequest();
     return heldRequests.submitRequest(request, correlationId);
   }
 
@@ -276,6 +280,8 @@ public final class ClientSession {
   }
 
   void checkTimeouts(long nowNs) {
+    requestRate.countTick();
+    standbyKeeper.countTick(requestRate.getRequestsPerSecond());
     link.checkTimeouts(nowNs, requests.getPendingCount() > 0 || !queries.isEmpty());
     if (keepalive != null) {
       keepalive.checkTimeouts(nowNs);
@@ -414,6 +420,7 @@ public final class ClientSession {
             UNLISTED_REQUEST,
             CREDIT_QUERY,
             PRESENCE,
+            STANDBY,
             QUERY ->
             throw new MalformedDataException("gateway sent the client message " + type);
       }

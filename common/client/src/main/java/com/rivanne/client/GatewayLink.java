@@ -61,10 +61,11 @@ final class GatewayLink {
   private final long maxHeartbeatIntervalNs;
   private final Handler handler;
   private final SilenceDetector silence = new SilenceDetector();
+  private final StandbyKeeper standbyKeeper;
   // Deliveries of the current connection's input. Reading pauses while there are any.
   private final Deque<Runnable> backlog = new ArrayDeque<>(0);
   private @Nullable Attempt attempt;
-  // A connection to the next gateway, without a logon. Its TLS handshake overlaps a timeout.
+  // A connection to the next gateway, without a logon.
   private @Nullable Attempt standby;
   private List<Endpoint.ClientPort> gateways;
   private int gatewayIndex;
@@ -96,7 +97,9 @@ final class GatewayLink {
       LoopResources resources,
       List<Endpoint.ClientPort> gateways,
       ClientOptions options,
+      StandbyKeeper standbyKeeper,
       Handler handler) {
+    this.standbyKeeper = standbyKeeper;
     this.resources = resources;
     this.gateways = gateways;
     this.handler = handler;
@@ -207,7 +210,7 @@ final class GatewayLink {
   void connect() {
     if (!closed) {
       attempt = standby != null ? standby : new Attempt(gatewayIndex);
-      standby = null;
+      releaseStandby();
       startLogonTimeout();
       handler.onConnect(getConnection());
     }
@@ -287,7 +290,7 @@ final class GatewayLink {
     boolean wasStable = loggedOn && resources.loop.getTimeNs() - loggedOnAtNs > MAX_BACKOFF_NS;
     backoffNs = wasStable ? MIN_BACKOFF_NS : Math.min(2 * backoffNs, MAX_BACKOFF_NS);
     Endpoint.ClientPort gateway = gateways.get(gatewayIndex);
-    if (returning) {
+    if (returning && getNextGatewayIndex() != 0) {
       dropStandby();
     }
     gatewayIndex = returning ? 0 : nextGatewayIndex;
@@ -429,18 +432,34 @@ final class GatewayLink {
   }
 
   private void updateStandby() {
-    if (!silence.isStandbyDue()) {
+    boolean isUrgent = silence.isStandbyDue();
+    boolean isKept = standbyKeeper.isStandbyNeeded() && loggedOn && gateways.size() > 1;
+    if (!isUrgent && !isKept) {
       dropStandby();
-    } else if (standby == null && resources.standbyPermitCount > 0) {
-      resources.standbyPermitCount--;
+    } else if (standby == null && resources.tryAcquireStandbyPermit(isUrgent)) {
       standby = new Attempt(getNextGatewayIndex());
+    }
+    if (isKept && standby != null && standbyKeeper.isRenewalDue()) {
+      if (standby.awaitsRenewal) {
+        dropStandby();
+      } else {
+        standby.awaitsRenewal = true;
+        standbyKeeper.sendRenewal(standby.connection);
+      }
     }
   }
 
   private void dropStandby() {
     if (standby != null) {
       standby.connection.close();
+      releaseStandby();
+    }
+  }
+
+  private void releaseStandby() {
+    if (standby != null) {
       standby = null;
+      standbyKeeper.delayNextStandby();
     }
   }
 
@@ -486,6 +505,7 @@ final class GatewayLink {
   private final class Attempt implements ConnectionHandler {
     private final GatewayActivity activity;
     private final Connection connection;
+    private boolean awaitsRenewal;
 
     Attempt(int index) {
       activity = resources.getActivity(gateways.get(index));
@@ -494,7 +514,12 @@ final class GatewayLink {
 
     @Override
     public void onFrame(Connection source, ByteReader frame) {
-      // Before a logon, a gateway can only send the error with which it closes.
+      // If this is an error instead of the answer, the close follows.
+      if (awaitsRenewal) {
+        awaitsRenewal = false;
+        return;
+      }
+      // Any other frame before a logon is the error with which the gateway closes.
       if (this == standby) {
         dropStandby();
         return;
@@ -508,7 +533,7 @@ final class GatewayLink {
     @Override
     public void onClose(Connection source, String reason) {
       if (this == standby) {
-        standby = null;
+        releaseStandby();
       } else if (this == attempt) {
         reconnect(reason);
       }

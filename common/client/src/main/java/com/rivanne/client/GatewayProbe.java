@@ -12,20 +12,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tests whether a session's preferred gateway accepts logons, on a connection of its own so that a
  * failure costs the session nothing. Owned by the session's event loop.
+ *
+ * <p>A restarted gateway has no compiled code. So a session of 1,000 requests/s or more probes a
+ * second time before it returns, 2 s later for each doubling of its rate, and the gateway's load
+ * rises gradually.
  */
 final class GatewayProbe implements ConnectionHandler {
   // Each interval is drawn from once to twice this, and is also the timeout of a probe.
   private static final long MIN_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MIN_DELAYED_REQUESTS_PER_SECOND = 1000;
+  private static final long DELAY_PER_DOUBLING_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final LoopResources resources;
   private final GatewayLink link;
   private final String token;
+  private final RequestRate requestRate;
   private final Runnable onAccepted;
   private @Nullable Connection connection;
   private boolean scheduled;
   private long nextProbeAtNs;
+  private boolean isLatestAccepted;
+  private boolean isPreviousAccepted;
 
-  GatewayProbe(LoopResources resources, GatewayLink link, String token, Runnable onAccepted) {
+  GatewayProbe(LoopResources resources, GatewayLink link, String token, RequestRate requestRate, Runnable onAccepted) {
+    this.requestRate = requestRate;
     this.resources = resources;
     this.link = link;
     this.token = token;
@@ -41,6 +51,8 @@ final class GatewayProbe implements ConnectionHandler {
     } else if (nowNs - nextProbeAtNs >= 0 && resources.probePermitCount > 0) {
       resources.probePermitCount--;
       closeConnection();
+      isPreviousAccepted = isLatestAccepted;
+      isLatestAccepted = false;
       sendLogon();
       scheduleProbe(nowNs);
     }
@@ -48,14 +60,23 @@ final class GatewayProbe implements ConnectionHandler {
 
   void close() {
     scheduled = false;
+    isLatestAccepted = false;
     closeConnection();
   }
 
   @Override
   public void onFrame(Connection source, ByteReader frame) {
     closeConnection();
-    if (resources.decoder.wrap(frame) == MessageType.LOGON_ACCEPTED) {
+    if (resources.decoder.wrap(frame) != MessageType.LOGON_ACCEPTED) {
+      return;
+    }
+    isLatestAccepted = true;
+    long relativeRate = requestRate.getRequestsPerSecond() / MIN_DELAYED_REQUESTS_PER_SECOND;
+    if (isPreviousAccepted || relativeRate == 0) {
       onAccepted.run();
+    } else {
+      int doublingCount = Long.SIZE - Long.numberOfLeadingZeros(relativeRate);
+      nextProbeAtNs = resources.loop.getTimeNs() + doublingCount * DELAY_PER_DOUBLING_NS;
     }
   }
 

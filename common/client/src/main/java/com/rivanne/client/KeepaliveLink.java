@@ -52,7 +52,9 @@ final class KeepaliveLink implements GatewayLink.Handler {
     }
     if (link == null) {
       if (required) {
-        link = new GatewayLink(resources, mainLink.listGatewaysFromNext(), options, this);
+        // This link carries no requests, so it keeps no standby connection.
+        var keeper = new StandbyKeeper(resources, logonFactory.apply(0).token());
+        link = new GatewayLink(resources, mainLink.listGatewaysFromNext(), options, keeper, this);
         link.connect();
       }
     } else if (nowNs - lastRequiredNs > LINGER_NS && answerDelayNs == 0) {

@@ -24,6 +24,9 @@ final class LoopResources {
 
   private static final int MIN_RECONNECTS_PER_MS = 1;
   private static final int MAX_RECONNECT_DELAY_MS = 5_000;
+  // The rate at which other reconnects are paced.
+  private static final int MAX_URGENT_STANDBYS_PER_TICK = 50;
+  private static final int MAX_STANDBYS_PER_TICK = 1;
 
   // A listener may take 500 ms for each event. A gateway waits 2.5 s beyond the heartbeat interval
   // of a cancel-on-disconnect session, and 10 s beyond that of another.
@@ -49,9 +52,6 @@ final class LoopResources {
   /** The number of {@link GatewayProbe} logons that may still start in this tick. */
   int probePermitCount;
 
-  /** The number of standby connections of {@link GatewayLink} that may still open in this tick. */
-  int standbyPermitCount;
-
   /** The time by which listeners have delayed the current tick. */
   long tickDelayNs;
 
@@ -67,6 +67,7 @@ final class LoopResources {
   /** Whether sessions use the gateways that are added to the cluster. */
   boolean followsGatewayLists = true;
 
+  private int openedStandbyCount;
   private GatewayList gatewayList = GatewayList.EMPTY;
   private final Map<Endpoint.ClientPort, GatewayActivity> activitiesByGateway = new HashMap<>();
   private final LongConsumer heartbeatFlusher;
@@ -118,8 +119,17 @@ final class LoopResources {
     eventsUntilClockRead = Math.min(eventsUntilClockRead, MONITORED_EVENTS_PER_CLOCK_READ);
   }
 
-  /** Call at the end of each tick. */
-  void resetActivities() {
+  /** Returns whether a {@link GatewayLink} may open a standby connection in this tick. */
+  boolean tryAcquireStandbyPermit(boolean isUrgent) {
+    if (openedStandbyCount >= (isUrgent ? MAX_URGENT_STANDBYS_PER_TICK : MAX_STANDBYS_PER_TICK)) {
+      return false;
+    }
+    openedStandbyCount++;
+    return true;
+  }
+
+  void finishTick() {
+    openedStandbyCount = 0;
     activitiesByGateway.values().forEach(activity -> activity.receivedFrame = false);
   }
 

@@ -14,10 +14,9 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SessionGroup {
   static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final int TICKS_PER_SECOND = (int) (TimeUnit.SECONDS.toNanos(1) / TICK_NS);
   // Limits the handshakes that a restarted gateway gets from this loop.
   private static final int MAX_PROBES_PER_TICK = 5;
-  // The rate at which other reconnects are paced.
-  private static final int MAX_STANDBYS_PER_TICK = 50;
 
   private final LoopResources resources;
   private final List<ClientSession> sessions = new ArrayList<>();
@@ -69,12 +68,11 @@ public final class SessionGroup {
     resources.tickDelayNs = resources.deliveries.computeTickDelayNs(nowNs);
     resources.lastHeartbeatCheckNs = nowNs;
     resources.probePermitCount = MAX_PROBES_PER_TICK;
-    resources.standbyPermitCount = MAX_STANDBYS_PER_TICK;
     // Indexed, because a listener may open a session during the iteration.
     for (int index = 0; index < sessions.size(); index++) {
       sessions.get(index).checkTimeouts(nowNs);
     }
-    resources.resetActivities();
+    resources.finishTick();
     sessions.removeIf(ClientSession::isClosed);
     if (!sessions.isEmpty()) {
       resources.loop.schedule(TICK_NS, this::runTick);

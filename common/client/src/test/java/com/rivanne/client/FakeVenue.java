@@ -67,6 +67,7 @@ final class FakeVenue {
   Reason queryReason = Reason.NONE;
   int eventsPerInterval = 1;
   int heartbeatCount;
+  int standbyMessageCount;
   boolean resultsDropped;
 
   /** The gateways send nothing to the sessions of these streams. */
@@ -77,6 +78,7 @@ final class FakeVenue {
 
   int attemptCount;
   int openConnectionCount;
+  int acceptedConnectionCount;
   long lastReportSequence;
   long settledEpoch;
   final Map<Integer, BitSet> marketInstrumentIdsByShard = new HashMap<>();
@@ -135,12 +137,17 @@ final class FakeVenue {
       this.nodeId = nodeId;
       this.connection = connection;
       openConnectionCount++;
+      acceptedConnectionCount++;
     }
 
     @Override
     public void onFrame(Connection source, ByteReader frame) {
       switch (decoder.wrap(frame)) {
         case LOGON -> onLogon(decoder.readLogon());
+        case STANDBY -> {
+          standbyMessageCount++;
+          sendMessage(encoder::writeHeartbeat);
+        }
         case HEARTBEAT -> {
           heartbeatCount++;
           sendMessage(encoder::writeHeartbeat);

@@ -157,6 +157,41 @@ class SessionTest {
   }
 
   @Test
+  void shouldKeepAStandbyConnectionWhileItsTokenIsRepeated() {
+    TestClient renewed = fixture.connectClient();
+    TestClient abandoned = fixture.connectClient();
+    abandoned.sendStandby("firm-1");
+    for (int count = 0; count < 50; count++) {
+      renewed.sendStandby("firm-1");
+      fixture.runForMs(2_000);
+    }
+    renewed.sendLogon("firm-1", 1, 0);
+    fixture.runUntil(() -> renewed.loggedOn || renewed.closed);
+
+    assertThat(abandoned.errorCode).isEqualTo(SessionError.Code.TIMEOUT);
+    assertThat(renewed.closed).isFalse();
+    assertThat(renewed.heartbeatCount).isEqualTo(50);
+  }
+
+  @Test
+  void shouldCloseAStandbyConnectionWithAnInvalidTokenAFloodOrARequest() {
+    TestClient invalid = fixture.connectClient();
+    invalid.sendStandby("unknown");
+    TestClient flooding = fixture.connectClient();
+    for (int count = 0; count < 100; count++) {
+      flooding.sendStandby("firm-1");
+    }
+    TestClient trading = fixture.connectClient();
+    trading.sendStandby("firm-1");
+    trading.sendOrder(1, 0, 1);
+    fixture.runForMs(100);
+
+    assertThat(invalid.errorCode).isEqualTo(SessionError.Code.INVALID_CREDENTIAL);
+    assertThat(flooding.errorMessage).contains("more than 32 heartbeats");
+    assertThat(trading.errorMessage).contains("before LOGON_ACCEPTED");
+  }
+
+  @Test
   void shouldKeepSessionsAcrossItsOwnPause() {
     TestClient client = fixture.logOn("firm-1");
     fixture.gatewayHost.pauseProcess();

@@ -69,6 +69,10 @@ final class TestClient implements ConnectionHandler {
     sendFrame(frame -> encoder.writeLogon(frame, new Logon(token, streamId, highestFillEpoch, 0)));
   }
 
+  void sendStandby(String token) {
+    sendFrame(frame -> encoder.writeStandby(frame, token));
+  }
+
   void sendHeartbeat() {
     sendFrame(encoder::writeHeartbeat);
   }

@@ -40,6 +40,7 @@ import com.rivanne.protocol.sbe.ReportDecoder;
 import com.rivanne.protocol.sbe.RequestDecoder;
 import com.rivanne.protocol.sbe.ResultDecoder;
 import com.rivanne.protocol.sbe.SessionErrorDecoder;
+import com.rivanne.protocol.sbe.StandbyDecoder;
 import com.rivanne.protocol.sbe.SubscribeDecoder;
 import com.rivanne.protocol.sbe.SubscribeMarketDataDecoder;
 import com.rivanne.protocol.sbe.SwapCheckpointDecoder;
@@ -129,6 +130,10 @@ public final class MessageDecoder {
     var decoder = new PresenceDecoder().wrap(buffer, BODY_OFFSET, blockLength, version);
     return readRecord(
         () -> new Presence(Presence.State.values()[decoder.state()], decoder.absentMs()));
+  }
+
+  public String readStandbyToken() {
+    return readRecord(new StandbyDecoder().wrap(buffer, BODY_OFFSET, blockLength, version)::token);
   }
 
   public GatewayList readGatewayList() {

@@ -33,6 +33,7 @@ import com.rivanne.protocol.sbe.ReportEncoder;
 import com.rivanne.protocol.sbe.RequestEncoder;
 import com.rivanne.protocol.sbe.ResultEncoder;
 import com.rivanne.protocol.sbe.SessionErrorEncoder;
+import com.rivanne.protocol.sbe.StandbyEncoder;
 import com.rivanne.protocol.sbe.SubscribeEncoder;
 import com.rivanne.protocol.sbe.SubscribeMarketDataEncoder;
 import com.rivanne.protocol.sbe.SwapCheckpointEncoder;
@@ -83,6 +84,12 @@ public final class MessageEncoder {
             .historyId(logon.historyId())
             .acceptsClusterId((short) (acceptsClusterId ? 1 : 0))
             .token(logon.token());
+    appendMessage(writer, encoder.limit());
+  }
+
+  public void writeStandby(ByteWriter writer, String token) {
+    ensureCapacity(MAX_UTF8_BYTES_PER_CHAR * token.length());
+    var encoder = new StandbyEncoder().wrapAndApplyHeader(buffer, 0, header).token(token);
     appendMessage(writer, encoder.limit());
   }
 

@@ -27,5 +27,6 @@ public enum MessageType {
   PRESENCE,
   GATEWAY_LIST,
   CREDIT_QUERY,
-  CREDIT_USAGE
+  CREDIT_USAGE,
+  STANDBY
 }

@@ -66,7 +66,7 @@ final class MinimumLengths {
       case GATEWAY_LIST -> GatewayListDecoder.BLOCK_LENGTH;
       case CREDIT_QUERY -> CreditQueryDecoder.BLOCK_LENGTH;
       case CREDIT_USAGE -> CreditUsageDecoder.BLOCK_LENGTH;
-      case HEARTBEAT, PACKED_REPORTS, PACKED_NETS, PACKED_REQUESTS -> 0;
+      case HEARTBEAT, STANDBY, PACKED_REPORTS, PACKED_NETS, PACKED_REQUESTS -> 0;
     };
   }
 }

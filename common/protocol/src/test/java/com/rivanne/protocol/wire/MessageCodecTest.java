@@ -273,6 +273,7 @@ class MessageCodecTest {
       case GATEWAY_LIST ->
           new Sample(GATEWAYS, writer -> encoder.writeGatewayList(writer, GATEWAYS));
       case PRESENCE -> new Sample(PRESENCE, writer -> encoder.writePresence(writer, PRESENCE));
+      case STANDBY -> new Sample("token", writer -> encoder.writeStandby(writer, "token"));
       case CREDIT_QUERY -> createSample(CREDIT_QUERY);
       case CREDIT_USAGE -> createSample(CREDIT_USAGE);
       case HEARTBEAT -> new Sample(type, encoder::writeHeartbeat);
@@ -387,6 +388,7 @@ class MessageCodecTest {
       case CLUSTER_IDENTITY -> decoder.readClusterId();
       case GATEWAY_LIST -> decoder.readGatewayList();
       case PRESENCE -> decoder.readPresence();
+      case STANDBY -> decoder.readStandbyToken();
       case CREDIT_QUERY -> decoder.readCreditQuery();
       case CREDIT_USAGE -> decoder.readCreditUsage();
       case HEARTBEAT -> type;

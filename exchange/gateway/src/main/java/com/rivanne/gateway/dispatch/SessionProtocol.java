@@ -237,23 +237,34 @@ public final class SessionProtocol {
         logonReceived = true;
         acceptsClusterId = decoder.isClusterIdAccepted();
         handleLogon(decoder.readLogon());
-      } else if (type != MessageType.HEARTBEAT) {
+      } else if (type == MessageType.STANDBY && !logonReceived) {
+        handleStandby(decoder.readStandbyToken());
+      } else if (type == MessageType.HEARTBEAT) {
+        countEarlyHeartbeat();
+      } else {
         throw new MalformedDataException("unexpected " + type + " before LOGON_ACCEPTED");
-      } else if (++earlyHeartbeatCount > MAX_HEARTBEATS_BEFORE_LOGON) {
+      }
+    }
+
+    private void countEarlyHeartbeat() {
+      if (++earlyHeartbeatCount > MAX_HEARTBEATS_BEFORE_LOGON) {
         throw new MalformedDataException(
             "more than " + MAX_HEARTBEATS_BEFORE_LOGON + " heartbeats before LOGON_ACCEPTED");
       }
     }
 
-    private void handleLogon(Logon logon) {
-      if (registry.closeIfRefused(session)) {
-        return;
+    private void handleStandby(String token) {
+      if (registry.authenticateOrClose(session, token) != null) {
+        if (!session.restartLogonTimeout()) {
+          countEarlyHeartbeat();
+        }
+        session.sendHeartbeat();
       }
-      Credential credential = context.authenticator().findCredential(logon.token());
-      if (credential == null) {
-        session.closeWithError(
-            SessionError.Code.INVALID_CREDENTIAL, "the token is not valid for this cluster");
-      } else if (!logon.hasHistory() || !closeIfHistoryChanged(logon)) {
+    }
+
+    private void handleLogon(Logon logon) {
+      Credential credential = registry.authenticateOrClose(session, logon.token());
+      if (credential != null && (!logon.hasHistory() || !closeIfHistoryChanged(logon))) {
         completeLogon(logon, credential, context.epochs().getHighestOpenEpoch(), 0);
       }
     }

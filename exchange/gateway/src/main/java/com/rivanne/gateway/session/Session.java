@@ -293,6 +293,13 @@ public final class Session {
     }
   }
 
+  /** Returns false if no sweep has run since the timeout last started. */
+  public boolean restartLogonTimeout() {
+    boolean hasRun = silentSweepCount > 0;
+    silentSweepCount = 0;
+    return hasRun;
+  }
+
   /** Counts a sweep, and returns their number since the last frame or, before logon, the start. */
   int countSilentSweep() {
     return ++silentSweepCount;

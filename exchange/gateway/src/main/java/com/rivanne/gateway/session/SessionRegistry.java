@@ -182,8 +182,21 @@ public final class SessionRegistry {
     }
   }
 
+  /** Returns the credential of {@code token}, or closes {@code session} and returns null. */
+  public @Nullable Credential authenticateOrClose(Session session, String token) {
+    if (closeIfRefused(session)) {
+      return null;
+    }
+    Credential credential = context.authenticator().findCredential(token);
+    if (credential == null) {
+      session.closeWithError(
+          SessionError.Code.INVALID_CREDENTIAL, "the token is not valid for this cluster");
+    }
+    return credential;
+  }
+
   /** Returns whether the gateway serves no client now, in which case {@code session} is closed. */
-  public boolean closeIfRefused(Session session) {
+  private boolean closeIfRefused(Session session) {
     String refusal = context.authenticator().findRefusal();
     if (refusal != null) {
       session.closeWithError(SessionError.Code.UNAVAILABLE, refusal);
