@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs a short form of a workload against a venue inside this process, over loopback and TLS. The
- * JIT compiler then knows the branches of a burst, an overload and a refusal. Otherwise it would
+ * JIT compiler then knows the branches of a burst, an overload, a refusal and a failover. Otherwise it would
  * discard compiled code when the real burst starts, and that delay would count as latency.
  */
 final class LoadWarmUp {
@@ -42,6 +42,8 @@ final class LoadWarmUp {
   private static final Duration EPOCH_DURATION = Duration.ofMillis(20);
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(1);
 
+  private static final Duration CLOSE_INTERVAL = Duration.ofMillis(250);
+
   private LoadWarmUp() {}
 
   /** Blocks for about four seconds, unless {@code workload} is slow. */
@@ -57,11 +59,13 @@ final class LoadWarmUp {
             new HostSettings(CoordinatorAddress.NODE_ID, 1, address, address, operator, resolver),
             failure::completeExceptionally)) {
       EventLoop loop = host.getEventLoops().getFirst();
-      host.listenForClients(
-          0, new RefusingVenue().startServing(loop, EPOCH_DURATION, REPORT_INTERVAL));
+      var venue = new RefusingVenue();
+      host.listenForClients(0, venue.startServing(loop, EPOCH_DURATION, REPORT_INTERVAL));
+      loop.execute(() -> loop.scheduleRepeating(CLOSE_INTERVAL.toNanos(), venue::closeOldestSubscriber));
       var gateway =
           new Endpoint.ClientPort(address.getHostString(), host.getClientAddress().getPort());
-      var credential = new ClientCredential(List.of(gateway), operator.authority(), "warm-up");
+      // Sessions keep standby connections and detect silence only if they have a second gateway.
+      var credential = new ClientCredential(List.of(gateway, gateway), operator.authority(), "warm-up");
       new StallingLoad(credential, List.of(loop), () -> {}, null, failure)
           .runWorkload(shortenWorkload(workload), MAX_DURATION);
     } catch (InterruptedException _) {

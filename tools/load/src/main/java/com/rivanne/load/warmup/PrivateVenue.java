@@ -46,6 +46,7 @@ public class PrivateVenue {
   private final List<ExecutionReport> reports = new ArrayList<>();
   private final Map<Account, Long> nets = new LinkedHashMap<>();
   private long openEpoch = 1;
+  private boolean awaitsSubscriber;
 
   /** Instruments are dealt to the shards in turn. */
   public PrivateVenue(int shardCount, int instrumentCount, int firmCount) {
@@ -77,6 +78,14 @@ public class PrivateVenue {
     };
   }
 
+  /** Closes a session. The venue has no history, so reports and nets wait for its return. */
+  public final void closeOldestSubscriber() {
+    if (!awaitsSubscriber && !subscribers.isEmpty()) {
+      awaitsSubscriber = true;
+      subscribers.removeFirst().close();
+    }
+  }
+
   protected boolean isBusy(int shard) {
     return false;
   }
@@ -100,6 +109,7 @@ public class PrivateVenue {
     switch (decoder.wrap(frame)) {
       case LOGON -> sendMessage(connection, writer -> encoder.writeLogonAccepted(writer, logon, 0));
       case SUBSCRIBE -> {
+        awaitsSubscriber = false;
         subscribers.add(connection);
         decoder
             .readSubscribe()
@@ -149,6 +159,9 @@ public class PrivateVenue {
   }
 
   private void sendReports() {
+    if (awaitsSubscriber) {
+      return;
+    }
     for (ExecutionReport report : reports) {
       sendElement(
           report.getFirm(),
@@ -159,6 +172,9 @@ public class PrivateVenue {
   }
 
   private void settleEpoch() {
+    if (awaitsSubscriber) {
+      return;
+    }
     sendReports();
     for (int shard = 0; shard < reportSequences.length; shard++) {
       long sequence = ++reportSequences[shard];
