@@ -235,6 +235,7 @@ class ClientProtocolFuzzTest {
             case CLUSTER_IDENTITY -> decoder.readClusterId();
             case GATEWAY_LIST -> decoder.readGatewayList();
             case PRESENCE -> decoder.readPresence();
+            case STANDBY -> decoder.readStandbyToken();
             case CREDIT_QUERY -> decoder.readCreditQuery();
             case CREDIT_USAGE -> decoder.readCreditUsage();
             case HEARTBEAT -> {}

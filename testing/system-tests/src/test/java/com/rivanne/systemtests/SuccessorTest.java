@@ -7,9 +7,11 @@ import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.Listener;
+import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,6 +85,8 @@ class SuccessorTest extends UpFixture {
     Process successor;
     try {
       launchNode(old);
+      // The peer logs its events late, so the next one can still be about the stopped process.
+      Polling.waitUntil("the copy has passed the check", () -> isMetricsPortOpen(old));
       waitForPeerEvent(current, "peer_connected");
       successor = launchNode(current);
 
@@ -129,6 +133,21 @@ class SuccessorTest extends UpFixture {
         line -> line.contains(event));
   }
 
+  /** A node opens that port once its peers have reached no other process. */
+  private static boolean isMetricsPortOpen(ClusterDirectory directory) {
+    try (var socket = new Socket()) {
+      socket.connect(readAddresses(directory).listeners().get(Listener.METRICS).listen().toSocketAddress());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static NodeAddresses readAddresses(ClusterDirectory directory) throws IOException {
+    Deployment deployment = ClusterFileReader.readDeployment(directory);
+    return deployment.getAddresses(deployment.getNode(NODE_NAME));
+  }
+
   private static Process launchNode(ClusterDirectory directory) throws IOException {
     Deployment deployment = ClusterFileReader.readDeployment(directory);
     var node = deployment.getNode(NODE_NAME);
@@ -173,8 +192,7 @@ class SuccessorTest extends UpFixture {
   /** The old machine binds other ports, since both directories share one network interface. */
   private void copySuccessorConfig(ClusterDirectory old) throws IOException {
     var current = new ClusterDirectory(commands.clusterDirectory());
-    Deployment deployment = ClusterFileReader.readDeployment(current);
-    var addresses = deployment.getAddresses(deployment.getNode(NODE_NAME));
+    NodeAddresses addresses = readAddresses(current);
     String address = "\"%s\"".formatted(addresses.nodePort().advertised());
     int metricsPort = addresses.listeners().get(Listener.METRICS).listen().port();
     Files.writeString(
