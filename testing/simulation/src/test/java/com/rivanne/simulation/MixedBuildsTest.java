@@ -55,7 +55,8 @@ class MixedBuildsTest {
 
   @Test
   void shouldHaltOnlyTheReplicaWhoseStateDivergesAndRecoverItFromPeers() {
-    SimulatedNode node = scenario.getMembers(0).getFirst();
+    // Not the preferred leader: a leader with another state gives clients its own results.
+    SimulatedNode node = scenario.getMembers(0).getLast();
     scenario.waitUntil(() -> node.getDisk().listPaths().contains("shard-0/snapshot"));
     // The ledger stops on differing fills. This replica differs in one result, and in no fill.
     scenario.stopWorkload();
@@ -69,6 +70,7 @@ class MixedBuildsTest {
     node.restartProcess();
     scenario.waitUntilUp();
 
+    assertThat(scenario.collectStatus().getGroup(0).findLeaderName()).isNotEqualTo(node.getName());
     scenario.submitRequest(createLowestBid());
 
     waitForProblem(node.getName() + " has halted shard 0", "differs from the majority's");
