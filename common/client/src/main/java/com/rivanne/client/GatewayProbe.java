@@ -34,7 +34,12 @@ final class GatewayProbe implements ConnectionHandler {
   private boolean isLatestAccepted;
   private boolean isPreviousAccepted;
 
-  GatewayProbe(LoopResources resources, GatewayLink link, String token, RequestRate requestRate, Runnable onAccepted) {
+  GatewayProbe(
+      LoopResources resources,
+      GatewayLink link,
+      String token,
+      RequestRate requestRate,
+      Runnable onAccepted) {
     this.requestRate = requestRate;
     this.resources = resources;
     this.link = link;

@@ -136,7 +136,8 @@ class SuccessorTest extends UpFixture {
   /** A node opens that port once its peers have reached no other process. */
   private static boolean isMetricsPortOpen(ClusterDirectory directory) {
     try (var socket = new Socket()) {
-      socket.connect(readAddresses(directory).listeners().get(Listener.METRICS).listen().toSocketAddress());
+      socket.connect(
+          readAddresses(directory).listeners().get(Listener.METRICS).listen().toSocketAddress());
       return true;
     } catch (IOException _) {
       return false;

@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs a short form of a workload against a venue inside this process, over loopback and TLS. The
- * JIT compiler then knows the branches of a burst, an overload, a refusal and a failover. Otherwise it would
- * discard compiled code when the real burst starts, and that delay would count as latency.
+ * JIT compiler then knows the branches of a burst, an overload, a refusal and a failover. Otherwise
+ * it would discard compiled code when the real burst starts, and that delay would count as latency.
  */
 final class LoadWarmUp {
   // Below this rate, interpreted code keeps up for the time of a recompilation.
@@ -61,11 +61,13 @@ final class LoadWarmUp {
       EventLoop loop = host.getEventLoops().getFirst();
       var venue = new RefusingVenue();
       host.listenForClients(0, venue.startServing(loop, EPOCH_DURATION, REPORT_INTERVAL));
-      loop.execute(() -> loop.scheduleRepeating(CLOSE_INTERVAL.toNanos(), venue::closeOldestSubscriber));
+      loop.execute(
+          () -> loop.scheduleRepeating(CLOSE_INTERVAL.toNanos(), venue::closeOldestSubscriber));
       var gateway =
           new Endpoint.ClientPort(address.getHostString(), host.getClientAddress().getPort());
       // Sessions keep standby connections and detect silence only if they have a second gateway.
-      var credential = new ClientCredential(List.of(gateway, gateway), operator.authority(), "warm-up");
+      var credential =
+          new ClientCredential(List.of(gateway, gateway), operator.authority(), "warm-up");
       new StallingLoad(credential, List.of(loop), () -> {}, null, failure)
           .runWorkload(shortenWorkload(workload), MAX_DURATION);
     } catch (InterruptedException _) {
