@@ -51,6 +51,8 @@ class MessageCodecTest {
   private static final Query CREDIT_QUERY = Query.forCredit(7).withQueryId(3);
   private static final QueryResult CREDIT_USAGE =
       QueryResult.ofExposure(3, new FirmExposure(9, -4, 6, 0, 8));
+  private static final SessionError ERROR =
+      new SessionError(SessionError.Code.TIMEOUT, "no heartbeat");
   private static final Presence PRESENCE = new Presence(Presence.State.ABSENT, 60_000);
   private static final SwapCheckpoint SWAP = new SwapCheckpoint("name", 3, new byte[] {1, 2});
   private static final Checkpoint CHECKPOINT = new Checkpoint("name", 4, true, new byte[] {1, 2});
@@ -254,7 +256,6 @@ class MessageCodecTest {
 
   private Sample createSample(MessageType type) {
     var logon = new Logon("token", -5, 6, 7);
-    var error = new SessionError(SessionError.Code.TIMEOUT, "no heartbeat");
     var subscribe = new Subscribe(FirmSet.of(4, 8), 5, new long[] {-1, 77}, 12, true, true);
     var market = new SubscribeMarketData(3, 77, BitSet.valueOf(new long[] {0b1010, 1}));
     var match = new QueryResult.Match(1, 1025, OrderStatus.FILLED, Reason.NONE, 30, 2);
@@ -277,7 +278,7 @@ class MessageCodecTest {
       case CREDIT_QUERY -> createSample(CREDIT_QUERY);
       case CREDIT_USAGE -> createSample(CREDIT_USAGE);
       case HEARTBEAT -> new Sample(type, encoder::writeHeartbeat);
-      case SESSION_ERROR -> new Sample(error, writer -> encoder.writeSessionError(writer, error));
+      case SESSION_ERROR -> new Sample(ERROR, writer -> encoder.writeSessionError(writer, ERROR));
       case REQUEST ->
           new Sample(
               List.of(9L, true, request), writer -> encoder.writeRequest(writer, request, 9, true));
