@@ -10,10 +10,15 @@
  * 300 ms about double, until the session has gone 30 s without such a silence. This needs a second
  * gateway, and does not apply with cancel-on-disconnect.
  *
+ * <p>A session that has reached 50 requests/s in the last minute keeps a standby connection to the
+ * next gateway, so it logs on there without a TLS handshake. It replaces a lost one after 5 to 10
+ * s.
+ *
  * <p>While a session is away from its preferred gateway, it tries a logon there every 5 to 10 s, on
- * a separate connection. Once that succeeds, it awaits its outstanding results and reconnects
- * there. New requests wait meanwhile, and none fails. A session stays if the results take over 1 s,
- * if {@code requestTimeout} and {@code lastAttemptTimeout} add up to less than 2 s, or if it has
+ * a separate connection. At 1,000 requests/s it needs a second success 2 s later, and 2 s more for
+ * each doubling of that rate. Then it awaits its outstanding results and reconnects there. New
+ * requests wait meanwhile, and none fails. A session stays if the results take over 1 s, if {@code
+ * requestTimeout} and {@code lastAttemptTimeout} add up to less than 2 s, or if it has
  * cancel-on-disconnect, whose grace period a reconnect could exceed.
  *
  * <p>In a {@code SessionGroup} with a cancel-on-disconnect session, listeners take turns of 100 ms,
