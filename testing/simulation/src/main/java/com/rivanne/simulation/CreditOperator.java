@@ -98,14 +98,14 @@ final class CreditOperator {
     return periods;
   }
 
-  /** Returns the limited firms' exposures as the ledger has them, or null if the read fails. */
+  /** Returns the limited firms' exposures as the ledger has them, or null without a new count. */
   @Nullable Map<Integer, FirmExposure> readFromLedger() {
     CompletableFuture<CreditClient.Usage> read =
         venue
             .refreshListing(Duration.ZERO)
             .thenCompose(_ -> venue.createCreditClient().readUsage(ClusterConfig.ALL_FIRMS, 0));
     run.simulator().runUntil(read::isDone, READ_TIMEOUT);
-    return read.isCompletedExceptionally()
+    return read.isCompletedExceptionally() || !read.join().staleShards().isEmpty()
         ? null
         : read.join().rows().stream()
             .collect(Collectors.toMap(CreditResponse.Row::firm, CreditResponse.Row::exposure));

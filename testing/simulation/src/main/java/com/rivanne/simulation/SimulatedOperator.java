@@ -31,7 +31,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Sets and lifts one control after another through the faults of a run, while two more operators
- * race to add firms and instruments, an {@link AuctionOperator} runs auctions, and a {@link
+ * race to add firms and instruments, an {@link AuctionOperator} runs auctions, a {@link ChangeOperator} changes instruments, and a {@link
  * BustOperator} busts fills. Each repeats a command until it succeeds.
  */
 final class SimulatedOperator {
@@ -42,9 +42,10 @@ final class SimulatedOperator {
   private final SimulatedCluster cluster;
   private final Choices choices;
   private final VenueControls venue;
-  // The checks of a halt or a band exclude auctions, which lift the one and move the other.
+  // The checks of a halt or a band exclude auctions and changes, which lift or move them.
   private final Set<Integer> reservedInstrumentIds = new HashSet<>();
   private final AuctionOperator auctions;
+  private final ChangeOperator changes;
   private final BustOperator busts;
   private int activeTaskCount;
   private boolean stopped;
@@ -82,6 +83,7 @@ final class SimulatedOperator {
     venue = new VenueControls(session, choices.drawDuration(400, 4000));
     auctions = new AuctionOperator(run, cluster, reservedInstrumentIds);
     busts = new BustOperator(run, cluster);
+    changes = new ChangeOperator(run, cluster, reservedInstrumentIds);
   }
 
   void start() {
@@ -94,6 +96,7 @@ final class SimulatedOperator {
     scheduleControl();
     auctions.scheduleEpisode();
     busts.start();
+    changes.start();
   }
 
   /** Starts no further control. */
@@ -101,10 +104,11 @@ final class SimulatedOperator {
     stopped = true;
     auctions.stop();
     busts.stop();
+    changes.stop();
   }
 
   boolean isIdle() {
-    return activeTaskCount == 0 && auctions.isIdle() && busts.isIdle();
+    return activeTaskCount == 0 && auctions.isIdle() && busts.isIdle() && changes.isIdle();
   }
 
   private void addFirmAndInstrument(ClusterConfig initial, String symbol) {

@@ -1,5 +1,8 @@
 package com.rivanne.simulation;
 
+import com.rivanne.simulation.check.ChangeChecker;
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.ChangeRecord;
 import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.audit.Audit;
@@ -123,7 +126,10 @@ public final class Simulation {
         "every subscriber's books equal the shards'",
         () -> marketReaders.areBooksCurrent(reference.reports()));
     marketReaders.checkTrades(reference.reports());
-    checkCredit(credit, prober, reference, calendar);
+    checkChanges(prober, reference, calendar);
+    List<Long> closeEpochs = calendar.closedDays().stream().map(ClosedDay::closeEpoch).toList();
+    new CreditChecks(run, cluster, credit, prober, reference, closeEpochs, this::waitUntil)
+        .checkCredit();
     checkStoredData(days, calendar, lastEpoch);
     return createOutcome(reference);
   }
@@ -175,24 +181,17 @@ public final class Simulation {
     }
   }
 
-  private void checkCredit(
-      CreditOperator operator, Trader reader, Subscription reference, TradingCalendar calendar) {
-    List<Long> closeEpochs = calendar.closedDays().stream().map(ClosedDay::closeEpoch).toList();
-    List<CreditPeriod> periods = operator.listPeriods();
-    var checker = new CreditChecker(reference, closeEpochs);
-    int overshootCount = checker.checkLimits(run.history(), periods);
-    run.coverage().addCount("orders over a credit limit", overshootCount);
-    // An order can still end, so each comparison takes the reports so far.
-    Supplier<Map<Integer, FirmExposure>> expected =
+  private void checkChanges(Trader reader, Subscription reference, TradingCalendar calendar) {
+    List<ChangeRecord> changes = run.history().getAppliedChanges();
+    List<InstrumentConfig> instruments = cluster.getConfig().instruments();
+    ChangeChecker.checkChanges(changes, instruments, reference.reports(), calendar);
+    ChangeChecker.computeTransfers(changes, reference.nets())
+        .forEach(_ -> run.coverage().countEvent("nets of splits"));
+    waitUntil(
+        "a client learns the latest tick sizes",
         () ->
-            new CreditChecker(reference, closeEpochs)
-                .computeExposures(periods, cluster.getConfig().firmCount());
-    waitUntil(
-        "the shards have the exposures " + expected.get(),
-        () -> expected.get().equals(operator.readFromShards(reader.getClient())));
-    waitUntil(
-        "the ledger has the exposures " + expected.get(),
-        () -> expected.get().equals(operator.readFromLedger()));
+            ChangeChecker.hasLatestTickSizes(
+                changes, instruments, reader.getClient().getSession().getLogon().referenceData()));
   }
 
   private Outcome createOutcome(Subscription reference) {

@@ -1,5 +1,7 @@
 package com.rivanne.simulation;
 
+import com.rivanne.simulation.check.SettlementChecker;
+import com.rivanne.simulation.check.ChangeChecker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.archive.DayCommands;
@@ -49,8 +51,6 @@ class InstrumentChangeTest {
   private int changeCount;
   private boolean stopped;
   private boolean idle;
-
-  private record Account(long epoch, int firm, int asset) {}
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("rivanne.changeSeeds", 6));
@@ -196,9 +196,16 @@ class InstrumentChangeTest {
         .containsAll(
             confirmedRecords.stream().map(record -> record.withState(State.SCHEDULED, 0)).toList());
     var applied = records.stream().filter(record -> record.state() == State.APPLIED).toList();
-    applied.forEach(record -> checkTiming(record, stream.reports(), calendar));
-    checkTickSizes(applied, stream.reports());
-    return checkNets(applied, stream);
+    List<InstrumentConfig> instruments = scenario.cluster.getConfig().instruments();
+    ChangeChecker.checkChanges(applied, instruments, stream.reports(), calendar);
+    var logon = scenario.tryLogon(getGateway(), Duration.ofSeconds(30)).orElseThrow();
+    assertThat(ChangeChecker.hasLatestTickSizes(applied, instruments, logon.referenceData()))
+        .as("tick sizes of %s after %s", logon.referenceData().getInstruments(), applied)
+        .isTrue();
+    List<Net> transfers = ChangeChecker.computeTransfers(applied, stream.nets());
+    SettlementChecker.checkNets(
+        stream.reports(), stream.busts(), transfers, stream.nets(), Long.MAX_VALUE);
+    return transfers.size();
   }
 
   /** An instrument's changes are applied through its delisting, and withdrawn after it. */
@@ -212,97 +219,6 @@ class InstrumentChangeTest {
         delistedIds.set(record.instrumentId());
       }
     }
-  }
-
-  /** No trade of the change's day precedes it, and none follows a delisting. */
-  private static void checkTiming(
-      ChangeRecord record, List<Report> reports, TradingCalendar calendar) {
-    long closeEpoch = calendar.getClosedDay(record.change().day() - 1).closeEpoch();
-    assertThat(record.epoch()).isGreaterThanOrEqualTo(closeEpoch);
-    boolean isDelisting = record.change().terms() instanceof Delisting;
-    assertThat(reports)
-        .filteredOn(report -> report.instrumentId() == record.instrumentId())
-        .as("reports beside %s", record)
-        .noneMatch(
-            report ->
-                report.kind() == ReportKind.FILL
-                    && report.epoch() > closeEpoch
-                    && report.epoch() < record.epoch())
-        .noneMatch(report -> isDelisting && report.epoch() > record.epoch());
-  }
-
-  private void checkTickSizes(List<ChangeRecord> records, List<Report> reports) {
-    var announced = scenario.tryLogon(getGateway(), Duration.ofSeconds(30)).orElseThrow();
-    for (InstrumentConfig instrument : scenario.cluster.getConfig().instruments()) {
-      long tickSize = instrument.tickSize();
-      long startEpoch = 0;
-      for (ChangeRecord record : records) {
-        if (record.instrumentId() == instrument.id()
-            && record.change().terms() instanceof TickChange(long newSize)) {
-          checkPrices(reports, instrument.id(), tickSize, startEpoch, record.epoch());
-          tickSize = newSize;
-          startEpoch = record.epoch();
-        }
-      }
-      checkPrices(reports, instrument.id(), tickSize, startEpoch, Long.MAX_VALUE);
-      assertThat(announced.referenceData().getInstruments().get(instrument.id()).tickSize())
-          .isEqualTo(tickSize);
-    }
-  }
-
-  private static void checkPrices(
-      List<Report> reports, int instrumentId, long tickSize, long afterEpoch, long beforeEpoch) {
-    assertThat(reports)
-        .filteredOn(report -> report.instrumentId() == instrumentId)
-        .filteredOn(report -> report.epoch() > afterEpoch && report.epoch() < beforeEpoch)
-        .allMatch(report -> report.price() % tickSize == 0);
-  }
-
-  /** Each epoch's nets are its fills, and the effects of its splits on the positions before it. */
-  private static int checkNets(List<ChangeRecord> records, Subscription stream) {
-    Map<Account, Long> differences = new HashMap<>();
-    for (Net net : stream.nets()) {
-      differences.put(new Account(net.epoch(), net.firm(), net.asset()), net.change());
-    }
-    for (Report fill : stream.reports()) {
-      if (fill.kind() == ReportKind.FILL) {
-        long bought = fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
-        differences.merge(
-            new Account(fill.epoch(), fill.firm(), fill.instrumentId()), -bought, Long::sum);
-        differences.merge(
-            new Account(fill.epoch(), fill.firm(), NetChange.CASH),
-            bought * fill.price(),
-            Long::sum);
-      }
-    }
-    differences.values().removeIf(change -> change == 0);
-    Map<Account, Long> expected = new HashMap<>();
-    for (ChangeRecord record : records) {
-      if (record.change().terms() instanceof Split split) {
-        addSplit(record, split, stream.nets(), expected);
-      }
-    }
-    expected.values().removeIf(change -> change == 0);
-    assertThat(differences).isEqualTo(expected);
-    return expected.size();
-  }
-
-  private static void addSplit(
-      ChangeRecord record, Split split, List<Net> nets, Map<Account, Long> expected) {
-    Map<Integer, Long> positions = new HashMap<>();
-    nets.stream()
-        .filter(net -> net.asset() == record.instrumentId() && net.epoch() < record.epoch())
-        .forEach(net -> positions.merge(net.firm(), net.change(), Long::sum));
-    positions.forEach(
-        (firm, position) -> {
-          long change = position * split.newShares() / split.oldShares() - position;
-          expected.merge(
-              new Account(record.epoch(), firm, record.instrumentId()), change, Long::sum);
-          expected.merge(
-              new Account(record.epoch(), split.venueAccount(), record.instrumentId()),
-              -change,
-              Long::sum);
-        });
   }
 
   private SimulatedNode getGateway() {

@@ -25,6 +25,7 @@ public final class ControlChecker {
   private static final Set<Reason> CONTROL_REASONS =
       EnumSet.of(
           Reason.INSTRUMENT_HALTED,
+          Reason.INSTRUMENT_DELISTED,
           Reason.MARKET_CLOSED,
           Reason.PRICE_BAND,
           Reason.FIRM_BLOCKED,

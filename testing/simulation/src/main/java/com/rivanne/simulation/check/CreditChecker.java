@@ -120,6 +120,13 @@ public final class CreditChecker {
     return exposures;
   }
 
+  /** Returns the highest value of a buy order that fits, which is negative over a limit. */
+  public static long computeRemainingCredit(FirmExposure used) {
+    return Math.min(
+        used.maxGross() == 0 ? Long.MAX_VALUE : used.maxGross() - used.gross(),
+        used.maxNet() == 0 ? Long.MAX_VALUE : used.maxNet() - used.netLong());
+  }
+
   /** Returns the number of accepted orders after which an exposure was over its limit. */
   public int checkLimits(History history, List<CreditPeriod> periods) {
     history.getKeys().stream()

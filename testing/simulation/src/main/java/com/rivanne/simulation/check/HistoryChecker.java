@@ -1,5 +1,6 @@
 package com.rivanne.simulation.check;
 
+import com.rivanne.simulation.history.Net;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Report;
@@ -29,7 +30,8 @@ public final class HistoryChecker {
     new ControlChecker(history, reports, index, times).checkControls();
     AuctionChecker.checkAuctions(history, reports, times);
     BustChecker.checkBusts(history.getBusts(), reports, reference.busts());
-    SettlementChecker.checkNets(reports, reference.busts(), reference.nets(), lastEpoch);
+    List<Net> transfers = ChangeChecker.computeTransfers(history.getAppliedChanges(), reference.nets());
+    SettlementChecker.checkNets(reports, reference.busts(), transfers, reference.nets(), lastEpoch);
     new LookupChecker(history, index).checkLookups();
     for (Subscription subscription : history.getSubscriptions()) {
       SubscriptionChecker.checkSubscription(subscription, reference, lastEpoch);

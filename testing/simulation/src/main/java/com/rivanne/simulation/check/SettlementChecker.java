@@ -17,11 +17,12 @@ import java.util.Map;
  * Recomputes every epoch's nets from the fills (P3). Both sides of each trade are among the fills,
  * so equality also shows that each epoch sums to zero.
  */
-final class SettlementChecker {
+public final class SettlementChecker {
 
   private SettlementChecker() {}
 
-  static void checkNets(List<Report> reports, List<Report> busts, List<Net> nets, long lastEpoch) {
+  /** {@code transfers} are those of splits. */
+  public static void checkNets(List<Report> reports, List<Report> busts, List<Net> transfers, List<Net> nets, long lastEpoch) {
     ExpectedNets expected = new ExpectedNets();
     for (Report report : reports) {
       if (report.kind() == ReportKind.FILL) {
@@ -40,6 +41,12 @@ final class SettlementChecker {
           BigDecimal.valueOf(bust.price()));
     }
     Map<Account, BigDecimal> differences = expected.copyChanges();
+    for (Net transfer : transfers) {
+      differences.merge(
+          createAccount(transfer.epoch(), transfer.firm(), transfer.asset()),
+          BigDecimal.valueOf(transfer.change()),
+          BigDecimal::add);
+    }
     for (Net net : nets) {
       if (net.epoch() <= lastEpoch) {
         differences.merge(
@@ -51,7 +58,7 @@ final class SettlementChecker {
     differences.values().removeIf(difference -> difference.signum() == 0);
     checkRule(
         differences.isEmpty(),
-        "P3: each fill and each bust settles once, in its epoch",
+        "P3: each fill, bust and split settles once, in its epoch",
         differences);
   }
 

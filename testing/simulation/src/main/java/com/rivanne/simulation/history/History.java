@@ -1,5 +1,6 @@
 package com.rivanne.simulation.history;
 
+import com.rivanne.cluster.control.ChangeRecord;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderIds;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class History {
   private final Map<String, BulkCancel> bulkCancelsByDescription = new LinkedHashMap<>();
   private final List<Restriction> restrictions = new ArrayList<>();
   private final List<AuctionEpisode> auctionEpisodes = new ArrayList<>();
+  private final List<ChangeRecord> appliedChanges = new ArrayList<>();
   private final BustHistory busts = new BustHistory();
 
   /** Returns the cancel with {@code description}, which this attempt starts if it is the first. */
@@ -52,6 +54,14 @@ public final class History {
 
   public List<AuctionEpisode> getAuctionEpisodes() {
     return auctionEpisodes;
+  }
+
+  public void addAppliedChange(ChangeRecord change) {
+    appliedChanges.add(change);
+  }
+
+  public List<ChangeRecord> getAppliedChanges() {
+    return appliedChanges;
   }
 
   public BustHistory getBusts() {
