@@ -213,13 +213,7 @@ public final class ShardState {
           throw new MalformedDataException("entry repeats its time or verdicts");
       case CONFIGURE -> shard.markets.applyConfig(ShardConfig.readFrom(entry));
       case RAISE_VERSION -> shard.raiseVersion(entry.readVarInt());
-      case RAISE_VERSION_WITH_KEY -> {
-        shard.raiseVersion(entry.readVarInt());
-        shard.history.setHashKey(HashKey.readFrom(entry));
-        if (entry.hasRemaining()) {
-          transactTimes.limitBoundBefore(entry.readVarInt(), entry.readVarLong());
-        }
-      }
+      case RAISE_VERSION_WITH_KEY -> raiseVersionWithKey(entry, transactTimes);
       case REQUIRE_SEAL -> {
         if (!shard.days.requireSeal(entry.readVarLong())) {
           return false;
@@ -241,7 +235,11 @@ public final class ShardState {
         }
       }
       case FENCE_CUTS -> shard.epochs.raiseMinLedgerTerm(entry.readVarLong());
-      case BUST -> buster.applyEntry(entry);
+      case BUST -> {
+        if (!buster.applyEntry(entry)) {
+          return false;
+        }
+      }
       case SKIP_SEQUENCES -> shard.history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> shard.checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case REJECTION -> unlistedInstruments.applyRejection(ReferenceRejection.readFrom(entry));
@@ -293,6 +291,14 @@ public final class ShardState {
   public CapturedSnapshot captureSnapshot() {
     batchApplier.requireNoSuspendedEntry();
     return ShardSnapshotCodec.captureSnapshot(shard);
+  }
+
+  private void raiseVersionWithKey(ByteReader entry, TransactTimes transactTimes) {
+    shard.raiseVersion(entry.readVarInt());
+    shard.history.setHashKey(HashKey.readFrom(entry));
+    if (entry.hasRemaining()) {
+      transactTimes.limitBoundBefore(entry.readVarInt(), entry.readVarLong());
+    }
   }
 
   private void extendDigest() {

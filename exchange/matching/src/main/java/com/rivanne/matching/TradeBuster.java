@@ -21,8 +21,15 @@ import org.jspecify.annotations.Nullable;
  * cluster version 5 or later.
  */
 public final class TradeBuster {
+  // A step takes about half a millisecond.
+  private static final int ORDERS_PER_STEP = 65_536;
+
   private final ShardComponents shard;
   private final BustTable busts;
+  // The progress of the scan for the orders of the current entry's fill.
+  private int scannedCount;
+  private long openBuyQuantity;
+  private long openSellQuantity;
 
   TradeBuster(ShardComponents shard) {
     this.shard = shard;
@@ -77,14 +84,19 @@ public final class TradeBuster {
   }
 
   /**
-   * Applies the body of a bust's entry. The state may have changed since the leader proposed it.
+   * Applies the body of a bust's entry. The state may have changed since the leader proposed it. Returns false if the entry must be suspended, and the call repeated.
    */
-  void applyEntry(ByteReader entry) {
+  boolean applyEntry(ByteReader entry) {
     var command = (BustTrade) ShardCommand.readFrom(entry);
     BustedFill fill = BustedFill.readFrom(entry);
     if (findOutcome(command, fill) == null && findDelayCause(fill) == null) {
+      if (!scanNextOrders(fill)) {
+        shard.history.yieldApply();
+        return false;
+      }
       reverseFill(command, fill);
     }
+    return true;
   }
 
   private void reverseFill(BustTrade command, BustedFill fill) {
@@ -96,7 +108,7 @@ public final class TradeBuster {
     shard
         .history
         .getRecorder()
-        .appendBust(fill, command, findOpenQuantity(fill.buyer()), findOpenQuantity(fill.seller()));
+        .appendBust(fill, command, openBuyQuantity, openSellQuantity);
     shard.epochs.addFill(
         fill.instrumentId(),
         fill.seller().firm(),
@@ -112,14 +124,28 @@ public final class TradeBuster {
     return book == null ? 0 : book.getFillCount();
   }
 
-  /** Scans the resting orders, because they have no index by order ID. */
-  private long findOpenQuantity(BustedFill.Party party) {
+  /**
+   * Does one step of finding the open quantities of both orders of {@code fill}, and returns whether
+   * that is complete. The resting orders have no index by order ID.
+   */
+  private boolean scanNextOrders(BustedFill fill) {
     OrderStore orders = shard.markets.getOrders();
-    for (int order = 0; order < orders.getHandleLimit(); order++) {
-      if (orders.getOrderId(order) == party.orderId() && orders.isLive(order)) {
-        return orders.getRemainingQuantity(order);
+    if (scannedCount == 0) {
+      openBuyQuantity = 0;
+      openSellQuantity = 0;
+    }
+    int endOrder = Math.min(orders.getHandleLimit(), scannedCount + ORDERS_PER_STEP);
+    for (int order = scannedCount; order < endOrder; order++) {
+      long orderId = orders.getOrderId(order);
+      if (orderId == fill.buyer().orderId() && orders.isLive(order)) {
+        openBuyQuantity = orders.getRemainingQuantity(order);
+      } else if (orderId == fill.seller().orderId() && orders.isLive(order)) {
+        openSellQuantity = orders.getRemainingQuantity(order);
       }
     }
-    return 0;
+    boolean isComplete = endOrder == orders.getHandleLimit();
+    scannedCount = isComplete ? 0 : endOrder;
+    orders.setHandlesPinned(!isComplete);
+    return isComplete;
   }
 }

@@ -196,6 +196,33 @@ class TradeBusterTest {
     assertThat(latest.status() + " " + latest.filledQuantity()).isEqualTo("CANCELLED 6");
   }
 
+  @Test
+  void shouldYieldTheLoopWhileItSearchesManyOrdersForTheOpenQuantities() {
+    long sellId = shard.submitRequest(createSell("s", 10, 100)).orderId();
+    shard.submitRequests(
+        LongStream.rangeClosed(1, 70_000).mapToObj(id -> createBuy("" + id, 1, 1)).toList());
+    shard.submitRequest(createBuy("b", 4, 100)).orderId();
+    shard.submitRequests(
+        List.of(createReplace("s", createSell("r", 10, 200)), createBuy("c", 1, 200)));
+    long restingId = shard.submitRequest(createBuy("d", 7, 150)).orderId();
+    shard.submitRequest(createSell("t", 2, 150));
+    shard.advanceEpochs(1);
+    List<String> states = new ArrayList<>();
+
+    for (long[] party : new long[][] {{1, sellId}, {3, restingId}}) {
+      byte[] entry = encodeBust(0, party[0]);
+      int suspensionCount = shard.getSuspensionCount();
+      shard.applyEntry(entry);
+      assertThat(shard.getSuspensionCount()).isGreaterThan(suspensionCount);
+      long lastSequence = shard.getState().getHistory().getLastSequence();
+      long bustSequence = lastSequence - (party[1] == sellId ? 0 : 1);
+      Match atBust = shard.answerQuery(Query.forDetails(1, party[1], bustSequence)).getFirst();
+      states.add(atBust.status() + " " + atBust.filledQuantity());
+    }
+
+    assertThat(states).containsExactly("LIVE 5", "LIVE 2");
+  }
+
   /** The previous close is 50, and the day trades at 10, 20 and 30. */
   @ParameterizedTest
   @CsvSource({
