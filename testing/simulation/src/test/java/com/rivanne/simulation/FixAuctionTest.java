@@ -1,5 +1,7 @@
 package com.rivanne.simulation;
 
+import com.rivanne.cluster.control.ChangeCommand.SubmitChange;
+import com.rivanne.cluster.control.InstrumentChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
@@ -75,6 +77,26 @@ class FixAuctionTest extends FixScenario {
     // A new connection has no cached totals, and reads the average price from the history.
     SimulatedInitiator other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
     assertAnswers(other, "35=H|11=limit|55=SIM0|54=1", "150=I|14=15|6=20.02");
+  }
+
+  @Test
+  void shouldCancelTheOrdersOfADelistedInstrumentAndRejectNewOnes() {
+    SimulatedInitiator watcher = logOn("WATCHER", "RIVANNE-DROPCOPY", Map.of(7001, "2"));
+    assertAnswers(watcher, "35=e|324=s|55=SIM0|263=1", "35=f|324=s|55=SIM0|326=17");
+    assertAnswers(buyer, BUY + "11=resting|40=2|44=20|38=5", "150=0");
+    var delisting = new InstrumentChange("d", 1, new InstrumentChange.Delisting());
+
+    expectMessages(
+        watcher,
+        () ->
+            expectMessages(
+                buyer,
+                () -> submitCommand(new SubmitChange(List.of(0), delisting)),
+                "11=resting|150=4|39=4|58=instrument_changed"),
+        "35=f|324=s|55=SIM0|326=18");
+
+    assertAnswers(buyer, BUY + "11=late|40=2|44=20|38=5", "150=8|103=2|58=instrument_delisted");
+    assertAnswers(buyer, "35=e|324=t|55=SIM0|263=0", "35=f|324=t|55=SIM0|326=18");
   }
 
   @Test
