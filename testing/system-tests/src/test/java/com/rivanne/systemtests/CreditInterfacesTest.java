@@ -129,6 +129,13 @@ class CreditInterfacesTest extends SplitClusterFixture {
     }
   }
 
+  @Test
+  void shouldPrintACapThatWaitsForALimit() {
+    assertThat(runCommand("firm limit 30-31 --shard-cap 7 --format csv").getLines())
+        .containsExactly("control,firms,value", "unused_shard_cap,30-31,7.0000");
+    assertThat(runCommand("firm limit 30-31 --shard-cap default").stdout()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** The feed of complete epochs, over the command line and HTTP. */
 class NetsFeedTest extends UpFixture {
+  private static final String FOLLOW_FIRST_DAY = "nets --follow --day 1 --format json";
+
   private static final List<String> SYMBOLS = List.of("AAA", "\"=B,1\"");
 
   private int nextOrderId = 1;
@@ -28,13 +30,16 @@ class NetsFeedTest extends UpFixture {
     startCluster();
     Path output = directory.resolve("feed.json");
     Process follower = startFollower(output);
+    String firstDayOutput;
     long closeEpoch;
     long lastEpoch;
     try {
       submitTrades();
       killLeader("/ledger/leader");
       submitTrades();
+      var firstDay = CompletableFuture.supplyAsync(() -> readOutput(FOLLOW_FIRST_DAY));
       commands.runInProcess("day close 1").assertSuccess();
+      firstDayOutput = firstDay.get();
       closeEpoch = readCloseEpoch();
       submitTrades();
       lastEpoch =
@@ -46,6 +51,9 @@ class NetsFeedTest extends UpFixture {
     List<JsonNode> epochs = parseLines(Files.readAllLines(output).subList(0, (int) lastEpoch));
 
     checkEpochs(epochs, closeEpoch);
+    assertThat(parseLines(firstDayOutput.lines().toList()))
+        .isEqualTo(epochs.subList(0, (int) closeEpoch));
+    assertThat(readOutput(FOLLOW_FIRST_DAY)).isEqualTo(firstDayOutput);
     checkCommandLineFormats(epochs);
     assertThat(readOverHttp(connectApi("all"), "", lastEpoch)).isEqualTo(epochs);
     checkScopeOfCredential(epochs);
@@ -146,7 +154,7 @@ class NetsFeedTest extends UpFixture {
     assertThat(
             api.sendGet("/v1/nets?from_epoch=99999999&wait_ms=0").assertStatus(200).get("epochs"))
         .isEmpty();
-    for (String options : List.of("--format tsv", "--history-id 1", "--follow --day 1")) {
+    for (String options : List.of("--format tsv", "--history-id 1", "--follow --day 3")) {
       commands.runInProcess("nets " + options).assertExitCode(2);
     }
 

@@ -79,6 +79,12 @@ class OvernightChangeTest extends UpFixture {
     readOutput("schedule clear");
     assertThat(submitOrder("AAA", "20.01")).contains("accepted");
     assertThat(submitOrder("CCC", "20.01")).contains("instrument_delisted");
+    for (String command : List.of("halt AAA CCC", "resume CCC")) {
+      assertThat(commands.runInProcess("instrument " + command).assertExitCode(1).stderr())
+          .contains("no effect on a delisted instrument: CCC");
+    }
+    assertThat(submitOrder("AAA", "20.02")).contains("instrument_halted");
+    readOutput("instrument resume --all");
     assertThat(readOutput("instrument tick --all --id t --day 3 --tick-size 1"))
         .contains("AAA", "BBB", "NEW")
         .doesNotContain("CCC");

@@ -16,11 +16,23 @@ import java.util.stream.IntStream;
  * One row of output: a credit limit, its cap on each shard, or the bound that follows from both.
  */
 record CreditRule(String name, FirmSet firms, BigDecimal value) {
-  /** Returns the rules of those of {@code firms} that have a limit. */
+  /** Returns the rules of those of {@code firms} that have a limit or a cap. */
   static List<CreditRule> listRules(CreditLimits limits, FirmSet firms) {
     List<CreditRule> rules = new ArrayList<>();
     addRules(rules, "gross", limits.maxGross(), limits, firms);
     addRules(rules, "net", limits.maxNet(), limits, firms);
+    // A cap is stored until its firm gets a limit.
+    limits
+        .shardCaps()
+        .withValue(limits.listLimitedFirms(), 0)
+        .groupFirmsByValue()
+        .forEach(
+            (cap, owners) -> {
+              FirmSet selected = FirmSet.of(owners.streamFirms().filter(firms::contains).toArray());
+              if (!selected.isEmpty()) {
+                rules.add(new CreditRule("unused_shard_cap", selected, Prices.toDecimal(cap)));
+              }
+            });
     return rules;
   }
 

@@ -1,5 +1,8 @@
 package com.rivanne.cli.control;
 
+import com.rivanne.console.CommandException;
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
@@ -31,15 +34,39 @@ final class InstrumentSelection {
   boolean all;
 
   /**
-   * Applies the command for the instruments' IDs, and returns the outcome of each of their shards.
+   * Applies the command for the instruments' IDs, and returns the outcome of each of their shards. Fails afterwards if a named instrument is delisted, so that a mistake in a list cannot delay a halt.
    */
   Collection<Outcome> submitCommand(
       VenueControls venue, ClusterConfig config, Function<List<Integer>, ShardCommand> command) {
     List<InstrumentConfig> instruments = resolveInstruments(config);
-    return ControlCommand.awaitOutcomes(
+    Collection<Outcome> outcomes = ControlCommand.awaitOutcomes(
         instruments == null
             ? venue.changeAllInstruments(command)
             : venue.changeInstruments(instruments, command));
+    if (instruments != null) {
+      requireListed(instruments, outcomes);
+    }
+    return outcomes;
+  }
+
+  private static void requireListed(List<InstrumentConfig> instruments, Collection<Outcome> outcomes) {
+    Set<Integer> delistedIds =
+        outcomes.stream()
+            .flatMap(outcome -> outcome.auctions().instruments().stream())
+            .filter(status -> status.phase() == TradingPhase.DELISTED)
+            .map(InstrumentStatus::instrumentId)
+            .collect(Collectors.toSet());
+    List<String> delisted =
+        instruments.stream()
+            .filter(instrument -> delistedIds.contains(instrument.id()))
+            .map(InstrumentConfig::symbol)
+            .toList();
+    if (!delisted.isEmpty()) {
+      throw new CommandException(
+          "the command has no effect on a delisted instrument: "
+              + abbreviateSymbols(delisted)
+              + (delisted.size() < instruments.size() ? "; it has changed the others" : ""));
+    }
   }
 
   /** Returns the named instruments, or null for all. */

@@ -1,5 +1,6 @@
 package com.rivanne.cli.control;
 
+import com.rivanne.console.output.OutputFormat;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.CreditLimits;
@@ -117,6 +118,9 @@ final class LimitFirmCommand extends ControlCommand {
   }
 
   private void printCreditRules(List<CreditRule> rules) {
+    if (rules.isEmpty() && format.getFormat() == OutputFormat.TABLE) {
+      return;
+    }
     try (RowWriter rows = format.getFormat().openRowWriter(getOut(), "control", "firms", "value")) {
       rules.forEach(
           rule ->

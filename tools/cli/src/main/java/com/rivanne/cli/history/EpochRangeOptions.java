@@ -1,5 +1,6 @@
 package com.rivanne.cli.history;
 
+import java.util.Optional;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
 import com.rivanne.operator.read.ClusterHistory;
@@ -56,15 +57,7 @@ final class EpochRangeOptions {
   EpochRange awaitRange(HistorySource source, Executor executor, PrintWriter err) {
     EpochRange held = source.readSettledRange().join();
     EpochRange range =
-        day == null
-            ? selectEpochs(held)
-            : source
-                .readDayRange(day)
-                .join()
-                .orElseThrow(
-                    () ->
-                        new InputException(
-                            "--day " + day + " is not a trading day of this cluster or archive"));
+        day == null ? selectEpochs(held) : requireDay(source.readDayRange(day).join());
     if (source instanceof ClusterHistory cluster) {
       if (range.firstEpoch() < held.firstEpoch()) {
         throw new CommandException(
@@ -90,6 +83,12 @@ final class EpochRangeOptions {
           "the archive holds only epochs " + held.firstEpoch() + " to " + held.lastEpoch());
     }
     return range;
+  }
+
+  /** Returns the range that was read for {@code --day}, or throws {@link InputException}. */
+  EpochRange requireDay(Optional<EpochRange> range) {
+    return range.orElseThrow(
+        () -> new InputException("--day " + day + " is not a trading day of this cluster or archive"));
   }
 
   private EpochRange selectEpochs(EpochRange held) {

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 public final class NetsCommand extends ClusterCommand {
   @Option(
       names = "--follow",
-      description = "Print complete epochs as they settle, until interrupted or --to-epoch.")
+      description = "Print complete epochs as they settle, until interrupted, --to-epoch or the close of --day.")
   boolean follows;
 
   @Option(
@@ -57,8 +57,8 @@ public final class NetsCommand extends ClusterCommand {
 
   private void validateOptions() {
     rangeOptions.validateOptions();
-    if (follows && (rangeOptions.day != null || sourceOptions.archivePath != null)) {
-      throw new InputException("--follow cannot be combined with --day or --archive");
+    if (follows && sourceOptions.archivePath != null) {
+      throw new InputException("--follow cannot be combined with --archive");
     }
     if (!follows && (historyId != null || format == NetsFormat.TSV)) {
       throw new InputException(
@@ -71,7 +71,7 @@ public final class NetsCommand extends ClusterCommand {
 
   private void followNets(HistorySource source, Executor readThread) {
     var follower = new NetsFollower((ClusterHistory) source, readThread, getOut(), getErr());
-    follower.printEpochs(follower.createQuery(historyId, rangeOptions, getFirms(source)), format);
+    follower.printEpochs(follower.createQuery(historyId, rangeOptions, getFirms(source)), rangeOptions.day != null, format);
   }
 
   private void printNets(HistorySource source, Executor outputThread) {

@@ -1,5 +1,6 @@
 package com.rivanne.cli.history;
 
+import java.util.List;
 import com.rivanne.cluster.ledger.CredentialsCopy;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.console.CommandException;
@@ -51,6 +52,11 @@ final class NetsFollower {
   /** The defaults are the current history, its first epoch that is not archived, and no end. */
   Query createQuery(@Nullable Long historyId, EpochRangeOptions range, FirmSet firms) {
     long selectedId = historyId != null ? historyId : retryRead(feed::readHistoryId);
+    Integer day = range.day;
+    if (day != null) {
+      long dayStart = range.requireDay(retryRead(() -> history.readDayRange(day))).firstEpoch();
+      return new Query(selectedId, dayStart, Long.MAX_VALUE, firms);
+    }
     long lastEpoch = range.toEpoch == null ? Long.MAX_VALUE : range.toEpoch;
     long firstEpoch =
         range.fromEpoch != null
@@ -59,13 +65,20 @@ final class NetsFollower {
     return new Query(selectedId, firstEpoch, lastEpoch, firms);
   }
 
-  /** Returns after the query's last epoch. */
-  void printEpochs(Query first, NetsFormat format) {
+  /** Returns after the query's last epoch, or with {@code endsAtClose} after that of a day. */
+  void printEpochs(Query first, boolean endsAtClose, NetsFormat format) {
     Consumer<FeedBatch> printer = createPrinter(format);
     Query query = first;
     CompletableFuture<FeedBatch> read = startRead(query);
     while (query.firstEpoch() <= query.lastEpoch()) {
       FeedBatch batch = awaitBatch(read, query);
+      int closeIndex = batch.epochs().stream().map(FeedEpoch::endOfDay).toList().indexOf(true);
+      if (endsAtClose && closeIndex >= 0) {
+        List<FeedEpoch> epochs = batch.epochs().subList(0, closeIndex + 1);
+        printer.accept(
+            new FeedBatch(batch.historyId(), epochs, epochs.getLast().epoch() + 1, batch.settledEpoch()));
+        return;
+      }
       query = query.advancePast(batch);
       if (query.firstEpoch() <= query.lastEpoch()) {
         read = startRead(query);
