@@ -84,7 +84,8 @@ public final class TradeBuster {
   }
 
   /**
-   * Applies the body of a bust's entry. The state may have changed since the leader proposed it. Returns false if the entry must be suspended, and the call repeated.
+   * Applies the body of a bust's entry. The state may have changed since the leader proposed it.
+   * Returns false if the entry must be suspended, and the call repeated.
    */
   boolean applyEntry(ByteReader entry) {
     var command = (BustTrade) ShardCommand.readFrom(entry);
@@ -105,10 +106,7 @@ public final class TradeBuster {
     if (observer != null) {
       observer.onBust(fill.sequence(), fill.price(), fill.quantity());
     }
-    shard
-        .history
-        .getRecorder()
-        .appendBust(fill, command, openBuyQuantity, openSellQuantity);
+    shard.history.getRecorder().appendBust(fill, command, openBuyQuantity, openSellQuantity);
     shard.epochs.addFill(
         fill.instrumentId(),
         fill.seller().firm(),
@@ -125,8 +123,8 @@ public final class TradeBuster {
   }
 
   /**
-   * Does one step of finding the open quantities of both orders of {@code fill}, and returns whether
-   * that is complete. The resting orders have no index by order ID.
+   * Does one step of finding the open quantities of both orders of {@code fill}, and returns
+   * whether that is complete. The resting orders have no index by order ID.
    */
   private boolean scanNextOrders(BustedFill fill) {
     OrderStore orders = shard.markets.getOrders();

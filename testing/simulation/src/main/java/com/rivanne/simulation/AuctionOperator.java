@@ -40,7 +40,10 @@ final class AuctionOperator {
   private boolean active;
   private boolean stopped;
 
-  /** {@code reservedInstrumentIds} have a halt, a band, an episode or a change. Its users add their own. */
+  /**
+   * {@code reservedInstrumentIds} have a halt, a band, an episode or a change. Its users add their
+   * own.
+   */
   AuctionOperator(RunContext run, SimulatedCluster cluster, Set<Integer> reservedInstrumentIds) {
     this.run = run;
     this.cluster = cluster;

@@ -1,6 +1,5 @@
 package com.rivanne.simulation;
 
-import java.util.Objects;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ChangeRecord;
 import com.rivanne.cluster.control.InstrumentChange;
@@ -16,6 +15,7 @@ import com.rivanne.simulation.history.Restriction;
 import com.rivanne.simulation.history.Restriction.Period;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -188,7 +188,11 @@ final class ChangeOperator {
     private void readChanges(Consumer<ShardChanges> continuation) {
       // The state gives the session the symbols of added instruments.
       run.repeatCommand(
-          () -> shard.readState().thenCompose(_ -> shard.readChanges()).thenAccept(changes -> latestChanges = changes),
+          () ->
+              shard
+                  .readState()
+                  .thenCompose(_ -> shard.readChanges())
+                  .thenAccept(changes -> latestChanges = changes),
           () -> continuation.accept(Objects.requireNonNull(latestChanges)));
     }
   }

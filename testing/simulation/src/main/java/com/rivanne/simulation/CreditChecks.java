@@ -36,7 +36,8 @@ record CreditChecks(
 
   void checkCredit() {
     int overshootCount =
-        new CreditChecker(reference, closeEpochs).checkLimits(run.history(), operator.listPeriods());
+        new CreditChecker(reference, closeEpochs)
+            .checkLimits(run.history(), operator.listPeriods());
     run.coverage().addCount("orders over a credit limit", overshootCount);
     // An order can still end, so each comparison takes the reports so far.
     waiter.accept(

@@ -31,8 +31,9 @@ import java.util.function.UnaryOperator;
 
 /**
  * Sets and lifts one control after another through the faults of a run, while two more operators
- * race to add firms and instruments, an {@link AuctionOperator} runs auctions, a {@link ChangeOperator} changes instruments, and a {@link
- * BustOperator} busts fills. Each repeats a command until it succeeds.
+ * race to add firms and instruments, an {@link AuctionOperator} runs auctions, a {@link
+ * ChangeOperator} changes instruments, and a {@link BustOperator} busts fills. Each repeats a
+ * command until it succeeds.
  */
 final class SimulatedOperator {
   /** Each comes with one more firm. */

@@ -1,11 +1,11 @@
 package com.rivanne.simulation;
 
-import com.rivanne.cluster.control.ChangeCommand.SubmitChange;
-import com.rivanne.cluster.control.InstrumentChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
+import com.rivanne.cluster.control.ChangeCommand.SubmitChange;
+import com.rivanne.cluster.control.InstrumentChange;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
 import com.rivanne.operator.OperatorSession;

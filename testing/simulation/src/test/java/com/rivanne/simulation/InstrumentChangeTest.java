@@ -1,7 +1,5 @@
 package com.rivanne.simulation;
 
-import com.rivanne.simulation.check.SettlementChecker;
-import com.rivanne.simulation.check.ChangeChecker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.archive.DayCommands;
@@ -19,19 +17,15 @@ import com.rivanne.cluster.ledger.SettledEpochResponse;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.change.ChangeClient;
 import com.rivanne.operator.read.ClusterHistory;
-import com.rivanne.protocol.NetChange;
-import com.rivanne.protocol.ReportKind;
-import com.rivanne.protocol.Side;
 import com.rivanne.recovery.MajorityRecovery;
+import com.rivanne.simulation.check.ChangeChecker;
+import com.rivanne.simulation.check.SettlementChecker;
 import com.rivanne.simulation.history.Net;
-import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

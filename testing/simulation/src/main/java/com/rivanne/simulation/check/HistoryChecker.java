@@ -1,8 +1,8 @@
 package com.rivanne.simulation.check;
 
-import com.rivanne.simulation.history.Net;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.simulation.history.History;
+import com.rivanne.simulation.history.Net;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Subscription;
 import java.util.HashMap;
@@ -30,7 +30,8 @@ public final class HistoryChecker {
     new ControlChecker(history, reports, index, times).checkControls();
     AuctionChecker.checkAuctions(history, reports, times);
     BustChecker.checkBusts(history.getBusts(), reports, reference.busts());
-    List<Net> transfers = ChangeChecker.computeTransfers(history.getAppliedChanges(), reference.nets());
+    List<Net> transfers =
+        ChangeChecker.computeTransfers(history.getAppliedChanges(), reference.nets());
     SettlementChecker.checkNets(reports, reference.busts(), transfers, reference.nets(), lastEpoch);
     new LookupChecker(history, index).checkLookups();
     for (Subscription subscription : history.getSubscriptions()) {

@@ -22,7 +22,12 @@ public final class SettlementChecker {
   private SettlementChecker() {}
 
   /** {@code transfers} are those of splits. */
-  public static void checkNets(List<Report> reports, List<Report> busts, List<Net> transfers, List<Net> nets, long lastEpoch) {
+  public static void checkNets(
+      List<Report> reports,
+      List<Report> busts,
+      List<Net> transfers,
+      List<Net> nets,
+      long lastEpoch) {
     ExpectedNets expected = new ExpectedNets();
     for (Report report : reports) {
       if (report.kind() == ReportKind.FILL) {

@@ -1,14 +1,12 @@
 package com.rivanne.cli.control;
 
-import com.rivanne.console.CommandException;
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.rivanne.cli.common.SymbolResolver;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.ControlResponse.Outcome;
 import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.TradingPhase;
@@ -17,8 +15,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,22 +34,26 @@ final class InstrumentSelection {
   boolean all;
 
   /**
-   * Applies the command for the instruments' IDs, and returns the outcome of each of their shards. Fails afterwards if a named instrument is delisted, so that a mistake in a list cannot delay a halt.
+   * Applies the command for the instruments' IDs, and returns the outcome of each of their shards.
+   * Fails afterwards if a named instrument is delisted, so that a mistake in a list cannot delay a
+   * halt.
    */
   Collection<Outcome> submitCommand(
       VenueControls venue, ClusterConfig config, Function<List<Integer>, ShardCommand> command) {
     List<InstrumentConfig> instruments = resolveInstruments(config);
-    Collection<Outcome> outcomes = ControlCommand.awaitOutcomes(
-        instruments == null
-            ? venue.changeAllInstruments(command)
-            : venue.changeInstruments(instruments, command));
+    Collection<Outcome> outcomes =
+        ControlCommand.awaitOutcomes(
+            instruments == null
+                ? venue.changeAllInstruments(command)
+                : venue.changeInstruments(instruments, command));
     if (instruments != null) {
       requireListed(instruments, outcomes);
     }
     return outcomes;
   }
 
-  private static void requireListed(List<InstrumentConfig> instruments, Collection<Outcome> outcomes) {
+  private static void requireListed(
+      List<InstrumentConfig> instruments, Collection<Outcome> outcomes) {
     Set<Integer> delistedIds =
         outcomes.stream()
             .flatMap(outcome -> outcome.auctions().instruments().stream())

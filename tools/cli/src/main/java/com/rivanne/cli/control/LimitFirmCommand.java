@@ -1,6 +1,5 @@
 package com.rivanne.cli.control;
 
-import com.rivanne.console.output.OutputFormat;
 import com.rivanne.cli.common.FormatOption;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.CreditLimits;
@@ -9,6 +8,7 @@ import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.configuration.FirmRanges;
 import com.rivanne.console.InputException;
+import com.rivanne.console.output.OutputFormat;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.FirmSet;

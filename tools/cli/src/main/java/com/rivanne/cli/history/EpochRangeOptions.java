@@ -1,6 +1,5 @@
 package com.rivanne.cli.history;
 
-import java.util.Optional;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
 import com.rivanne.operator.read.ClusterHistory;
@@ -8,6 +7,7 @@ import com.rivanne.operator.read.EpochRange;
 import com.rivanne.operator.read.HistorySource;
 import java.io.PrintWriter;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,9 @@ final class EpochRangeOptions {
   /** Returns the range that was read for {@code --day}, or throws {@link InputException}. */
   EpochRange requireDay(Optional<EpochRange> range) {
     return range.orElseThrow(
-        () -> new InputException("--day " + day + " is not a trading day of this cluster or archive"));
+        () ->
+            new InputException(
+                "--day " + day + " is not a trading day of this cluster or archive"));
   }
 
   private EpochRange selectEpochs(EpochRange held) {

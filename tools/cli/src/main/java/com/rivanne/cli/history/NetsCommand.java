@@ -23,7 +23,8 @@ import picocli.CommandLine.Option;
 public final class NetsCommand extends ClusterCommand {
   @Option(
       names = "--follow",
-      description = "Print complete epochs as they settle, until interrupted, --to-epoch or the close of --day.")
+      description =
+          "Print complete epochs as they settle, until interrupted, --to-epoch or the close of --day.")
   boolean follows;
 
   @Option(
@@ -71,7 +72,10 @@ public final class NetsCommand extends ClusterCommand {
 
   private void followNets(HistorySource source, Executor readThread) {
     var follower = new NetsFollower((ClusterHistory) source, readThread, getOut(), getErr());
-    follower.printEpochs(follower.createQuery(historyId, rangeOptions, getFirms(source)), rangeOptions.day != null, format);
+    follower.printEpochs(
+        follower.createQuery(historyId, rangeOptions, getFirms(source)),
+        rangeOptions.day != null,
+        format);
   }
 
   private void printNets(HistorySource source, Executor outputThread) {

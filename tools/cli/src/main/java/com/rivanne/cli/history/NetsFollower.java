@@ -1,6 +1,5 @@
 package com.rivanne.cli.history;
 
-import java.util.List;
 import com.rivanne.cluster.ledger.CredentialsCopy;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.console.CommandException;
@@ -18,6 +17,7 @@ import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.protocol.FirmSet;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -76,7 +76,8 @@ final class NetsFollower {
       if (endsAtClose && closeIndex >= 0) {
         List<FeedEpoch> epochs = batch.epochs().subList(0, closeIndex + 1);
         printer.accept(
-            new FeedBatch(batch.historyId(), epochs, epochs.getLast().epoch() + 1, batch.settledEpoch()));
+            new FeedBatch(
+                batch.historyId(), epochs, epochs.getLast().epoch() + 1, batch.settledEpoch()));
         return;
       }
       query = query.advancePast(batch);
