@@ -15,15 +15,18 @@ import com.rivanne.protocol.ClientOrderId;
  *
  * <pre>
  * id = 0 number:varint | length:u8 characters | (suffixLength + 64):u8 prefixLength:u8 suffix
+ *    | (form + 128):u8 bytes, of a {@link UuidCodec} if that is shorter
  * </pre>
  */
 public final class PrefixCodec {
   private static final int NUMBER = 0;
   private static final int HAS_PREFIX = 64;
+  private static final int UUID = 128;
   // A shorter prefix saves no more than the byte of its length.
   private static final int MIN_PREFIX_LENGTH = 2;
 
   private final byte[] characters = new byte[MAX_LENGTH];
+  private final UuidCodec uuids = new UuidCodec();
 
   /** {@code id} must not be empty. */
   public void writeId(ClientOrderId id, long[] base, int baseOffset, ByteWriter target) {
@@ -34,6 +37,9 @@ public final class PrefixCodec {
     }
     int length = id.getTextLength();
     int prefixLength = Math.min(length, countEqualCharacters(id, base, baseOffset));
+    if (length - prefixLength >= UuidCodec.BYTE_COUNT && uuids.tryWriteId(id, UUID, target)) {
+      return;
+    }
     if (prefixLength < MIN_PREFIX_LENGTH) {
       target.writeByte(length);
       id.writeText(target);
@@ -58,6 +64,10 @@ public final class PrefixCodec {
     }
     if (header < HAS_PREFIX) {
       id.setText(source.getArray(), source.skipBytes(header), header);
+      return;
+    }
+    if (header >= UUID && header < UUID + UuidCodec.FORM_COUNT) {
+      uuids.readId(header - UUID, source, id);
       return;
     }
     int suffixLength = header - HAS_PREFIX;

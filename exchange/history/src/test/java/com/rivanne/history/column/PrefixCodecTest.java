@@ -8,9 +8,14 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefixCodecTest {
   private static final int BASE_OFFSET = 3;
@@ -41,6 +46,36 @@ class PrefixCodecTest {
     assertThat(assertRoundTrip(ClientOrderId.of(12_345))).hasSize(3);
     assertThat(assertRoundTrip(ClientOrderId.of(Long.MAX_VALUE))).hasSize(10);
     assertThat(assertRoundTrip(ClientOrderId.of("12345y"))).hasSize(3);
+  }
+
+  @Test
+  void shouldStoreEachFormOfAUuidIn17Bytes() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int count = 0; count < 1000; count++) {
+      String uuid = new UUID(random.nextLong(), random.nextLong()).toString();
+      for (String text : List.of(uuid, uuid.replace("-", ""))) {
+        assertThat(assertRoundTrip(ClientOrderId.of(text))).hasSize(17);
+        assertThat(assertRoundTrip(ClientOrderId.of(text.toUpperCase(Locale.ROOT)))).hasSize(17);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "123e4567-e89b-12d3-a456-426614174000",
+        "123E4567E89B12D3A456426614174000",
+        "00000000000000000000000000000000"
+      })
+  void shouldRoundTripAUuidWithAnyCharacterReplaced(String uuid) {
+    for (int index = 0; index < uuid.length(); index++) {
+      for (char character = ' '; character <= '~'; character++) {
+        StringBuilder text = new StringBuilder(uuid);
+        text.setCharAt(index, character);
+
+        assertRoundTrip(ClientOrderId.of(text));
+      }
+    }
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package com.rivanne.load.traffic;
 
 import com.rivanne.codec.BitMixer;
+import com.rivanne.codec.HexWords;
 import com.rivanne.codec.LittleEndian;
 import com.rivanne.load.workload.Flow.IdScheme;
 import com.rivanne.protocol.ClientOrderId;
@@ -28,7 +29,6 @@ final class RequestKeys {
   private static final long SCRAMBLE_FACTOR = 0x5851_F42D_4C95_7F2DL;
   private static final long UNSCRAMBLE_FACTOR =
       BigInteger.valueOf(SCRAMBLE_FACTOR).modInverse(BigInteger.TWO.pow(63)).longValueExact();
-  private static final long ONE_IN_EACH_BYTE = 0x0101_0101_0101_0101L;
   private static final int HEX_DIGIT_COUNT = 16;
 
   private final byte[] prefixedId = "ORD-0000000000000000".getBytes(StandardCharsets.US_ASCII);
@@ -137,35 +137,14 @@ final class RequestKeys {
   }
 
   private static void writeHexDigits(long value, byte[] target, int offset) {
-    LittleEndian.putLong(target, offset, formatHexWord(value >>> Integer.SIZE));
-    LittleEndian.putLong(target, offset + Long.BYTES, formatHexWord(value & 0xFFFF_FFFFL));
+    LittleEndian.putLong(target, offset, HexWords.formatWord(value >>> Integer.SIZE, 'a'));
+    LittleEndian.putLong(target, offset + Long.BYTES, HexWords.formatWord(value, 'a'));
   }
 
   private static long parseHexSuffix(ClientOrderId id) {
     int offset = id.getTextLength() - HEX_DIGIT_COUNT;
     byte[] text = id.getTextBytes();
-    return (parseHexWord(LittleEndian.getLong(text, offset)) << Integer.SIZE)
-        | parseHexWord(LittleEndian.getLong(text, offset + Long.BYTES));
-  }
-
-  /**
-   * Returns the eight lower-case digits of a 32-bit {@code value}, as a little-endian word. The
-   * JDK's conversions branch on each digit, which the CPU cannot predict.
-   */
-  private static long formatHexWord(long value) {
-    long digits = (value | (value << 16)) & 0x0000_FFFF_0000_FFFFL;
-    digits = (digits | (digits << 8)) & 0x00FF_00FF_00FF_00FFL;
-    digits = (digits | (digits << 4)) & (0xF * ONE_IN_EACH_BYTE);
-    long letterFlags = ((digits + 6 * ONE_IN_EACH_BYTE) >>> 4) & ONE_IN_EACH_BYTE;
-    return Long.reverseBytes(digits + '0' * ONE_IN_EACH_BYTE + ('a' - '9' - 1) * letterFlags);
-  }
-
-  /** The inverse of {@link #formatHexWord}. */
-  private static long parseHexWord(long characters) {
-    long letterFlags = (characters >>> 6) & ONE_IN_EACH_BYTE;
-    long digits = Long.reverseBytes((characters & (0xF * ONE_IN_EACH_BYTE)) + 9 * letterFlags);
-    digits = (digits | (digits >>> 4)) & 0x00FF_00FF_00FF_00FFL;
-    digits = (digits | (digits >>> 8)) & 0x0000_FFFF_0000_FFFFL;
-    return (digits | (digits >>> 16)) & 0xFFFF_FFFFL;
+    return (HexWords.parseWord(LittleEndian.getLong(text, offset)) << Integer.SIZE)
+        | HexWords.parseWord(LittleEndian.getLong(text, offset + Long.BYTES));
   }
 }
