@@ -47,6 +47,7 @@ final class FakeMatchingNode {
   /** The requests of this firm are neither applied nor answered, as if they waited for a search. */
   int heldFirm;
 
+  int saturatedShard = Ping.NO_SHARD;
   boolean droppingFeedFrames;
   final List<String> swapOwners = new ArrayList<>();
   final List<Integer> queryFirms = new ArrayList<>();
@@ -116,7 +117,7 @@ final class FakeMatchingNode {
     public void onFrame(Connection source, ByteReader frame) {
       ShardMessageType type = ShardMessageType.readFrom(frame);
       switch (type) {
-        case PING -> Ping.send(connection);
+        case PING -> Ping.sendAnswer(connection, saturatedShard);
         case PRESENCE -> PresenceUpdate.readFrom(frame);
         case BATCH -> applyBatch(new RequestBatch().readFrom(frame), frame);
         case PAGE_REQUEST -> sendPage(PageRequest.readFrom(frame));

@@ -194,6 +194,20 @@ class OverloadTest {
   }
 
   @Test
+  void shouldNotRaiseItsLimitWhenItsShareOfASaturatedLeaderFalls() {
+    int share = 3 * CAPACITY / 5;
+    leader.saturatedShard = 0;
+    runSteps(3 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
+
+    for (int step = 0; step < 2 * STEPS_PER_SECOND; step++) {
+      runSteps(1, 2 * CAPACITY, share);
+
+      // The sessions' oldest requests and the limit for the earlier share.
+      assertThat(countUnanswered()).isLessThanOrEqualTo(5 * CAPACITY);
+    }
+  }
+
+  @Test
   void shouldKeepServingWhenTheRoundTripGrowsBeyondTheLimit() {
     runSteps(3 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
     roundTripSteps = 8;

@@ -11,6 +11,9 @@ import com.rivanne.transport.Connection;
  * periodically, and the matching loop answers each one with its own.
  */
 public final class Ping {
+  /** See {@link #readSaturatedShard}. */
+  public static final int NO_SHARD = -1;
+
   private static final int PROTOCOL_VERSION = 3;
 
   private Ping() {}
@@ -24,6 +27,23 @@ public final class Ping {
   public static void send(Connection connection, long timeNs) {
     beginFrame(connection).writeLong(timeNs);
     connection.endFrame();
+  }
+
+  /**
+   * Sends a matching loop's answer. It ends with the shard whose leader alone fills that loop,
+   * unless {@code saturatedShard} is {@link #NO_SHARD}. Earlier releases ignore that end.
+   */
+  public static void sendAnswer(Connection connection, int saturatedShard) {
+    ByteWriter frame = beginFrame(connection);
+    if (saturatedShard != NO_SHARD) {
+      frame.writeVarInt(saturatedShard);
+    }
+    connection.endFrame();
+  }
+
+  /** Reads what follows the version of {@link #sendAnswer}. */
+  public static int readSaturatedShard(ByteReader frame) {
+    return frame.hasRemaining() ? frame.readVarInt() : NO_SHARD;
   }
 
   /** Throws {@link MalformedDataException} if the sender speaks another version. */

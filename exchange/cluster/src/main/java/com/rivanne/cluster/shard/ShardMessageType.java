@@ -11,7 +11,8 @@ import com.rivanne.transport.Connection;
  *   <caption>The meaning of each message</caption>
  *   <tr><th>Message<th>To<th>Meaning
  *   <tr><td>{@code PING}<td>both<td>Liveness in both directions, and the protocol version. A
- *       gateway adds its monotonic time, by which the matching loop dates logons.
+ *       gateway adds its monotonic time, by which the matching loop dates logons. A matching
+ *       loop adds the shard that saturates it.
  *   <tr><td>{@code LEADERSHIP}<td>gateway<td>The sender starts or stops leading a shard in a term
  *   <tr><td>{@code CONTROLS}<td>gateway<td>Added firms and instruments and the firms' order rates
  *   <tr><td>{@code FENCE}<td>both<td>Revoked tokens. The echo acknowledges them and all earlier

@@ -65,6 +65,11 @@ public final class LeaderTracker {
     return leading && link != null && link.isResponsive() ? link.getConnection() : null;
   }
 
+  /** Returns whether the leader of {@code shard} has stated that it alone fills its event loop. */
+  public boolean isSaturated(int shard) {
+    return link != null && link.isSaturatedBy(shard);
+  }
+
   /** Returns whether no leader has been reachable for the whole grace period. */
   public boolean isUnavailable() {
     return unreachableTicks > GRACE_TICKS;

@@ -70,6 +70,10 @@ public final class MatchingLink {
     return current != null && current.getAnswerCount() > 0 && isResponsive();
   }
 
+  boolean isSaturatedBy(int shard) {
+    return current != null && current.getSaturatedShard() == shard;
+  }
+
   void sendPresence(PresenceUpdate update) {
     if (current != null) {
       update.send(current.getConnection());

@@ -19,6 +19,7 @@ final class MonitoredConnection {
   private boolean pingUnanswered;
   private long answerCount;
   private long ticksSincePing;
+  private int saturatedShard = Ping.NO_SHARD;
 
   /** Sends the first ping. */
   MonitoredConnection(EventLoop loop, Connection connection) {
@@ -40,6 +41,11 @@ final class MonitoredConnection {
     return ticksSincePing;
   }
 
+  /** Returns what the last answer has stated; see {@link Ping#sendAnswer}. */
+  int getSaturatedShard() {
+    return saturatedShard;
+  }
+
   void onTick() {
     if (++ticksSincePing >= PING_INTERVAL_TICKS && !pingUnanswered) {
       sendPing();
@@ -51,6 +57,7 @@ final class MonitoredConnection {
     switch (type) {
       case PING -> {
         Ping.checkVersion(frame);
+        saturatedShard = Ping.readSaturatedShard(frame);
         pingUnanswered = false;
         answerCount++;
         ticksSincePing = 0;

@@ -19,7 +19,8 @@ import com.rivanne.gateway.context.LoopContext;
  * </ul>
  *
  * <p>The queue is then limited to what the shard currently answers in its unloaded round trip and
- * 20 ms, or up to 200 ms if it otherwise serves under 75% of its capacity. All loops thus aim at
+ * 20 ms, or up to 200 ms if it otherwise serves under 75% of its capacity and its leader is not
+ * saturated. All loops thus aim at
  * the same delay, whatever their shares of the shard. Beyond that, new orders and replaces are
  * refused or held (see {@link RequestQueue}), but only for instruments that are offered more than
  * their max-min fair share of that capacity. Cancels pass, and so does a credential that holds less
@@ -44,8 +45,9 @@ final class OverloadLimit {
 
   // A limit below the round trip starves the shard, and a round trip can grow. So the limit doubles
   // after two ticks in which the shard answered less than this share of its capacity despite an
-  // excess,
-  // and otherwise decays. If the highest limit does not help, the capacity has fallen.
+  // excess, and otherwise decays. If the highest limit does not help, the capacity has fallen. So it
+  // has if the leader is saturated: a higher limit would only take answers from the other loops,
+  // which would then raise theirs.
   private static final double MIN_ANSWERED_SHARE = 0.75;
   private static final double CAPACITY_DECAY_FACTOR = 0.9;
   private static final double LIMIT_DECAY_FACTOR = 0.8;
@@ -132,11 +134,11 @@ final class OverloadLimit {
   }
 
   /** Ends a tick. Unless {@code mayStartLimit}, a limit can only continue or end. */
-  void onTick(int queueLength, boolean mayStartLimit) {
+  void onTick(int queueLength, boolean mayStartLimit, boolean isLeaderSaturated) {
     appendCount(answerCounts, answerCount);
     appendCount(growthCounts, queueLength - previousQueueLength + overflowCount);
     previousQueueLength = queueLength;
-    updateLimit(queueLength, mayStartLimit);
+    updateLimit(queueLength, mayStartLimit, isLeaderSaturated);
     if (!watchingInstruments && answerCount > 0) {
       unloadedRoundTripTicks =
           Math.min(ROUND_TRIP_GROWTH_FACTOR * unloadedRoundTripTicks, MAX_LIMITED_QUEUE_TICKS);
@@ -149,7 +151,7 @@ final class OverloadLimit {
     instruments.onTick(capacity);
   }
 
-  private void updateLimit(int queueLength, boolean mayStartLimit) {
+  private void updateLimit(int queueLength, boolean mayStartLimit, boolean isLeaderSaturated) {
     // One such tick is usually a stall, which a longer queue would not shorten.
     int recentCount = Math.max(answerCount, answerCounts[WINDOW_TICKS - 2]);
     boolean starved = ticksSinceExcess == 0 && recentCount < MIN_ANSWERED_SHARE * capacity;
@@ -162,13 +164,13 @@ final class OverloadLimit {
       limit = NO_LIMIT;
       return;
     }
-    if (starved && limitTicks == MAX_LIMITED_QUEUE_TICKS) {
+    if (starved && (isLeaderSaturated || limitTicks == MAX_LIMITED_QUEUE_TICKS)) {
       capacity = (int) (CAPACITY_DECAY_FACTOR * capacity);
     }
     capacity = Math.max(capacity, (int) (sumCounts(answerCounts, 0, WINDOW_TICKS) / WINDOW_TICKS));
     limitTicks =
         Math.clamp(
-            limitTicks * (starved ? 2 : LIMIT_DECAY_FACTOR),
+            limitTicks * (starved && !isLeaderSaturated ? 2 : LIMIT_DECAY_FACTOR),
             MIN_LIMITED_QUEUE_TICKS,
             MAX_LIMITED_QUEUE_TICKS);
     // The constant term evens out the shares of the loops.

@@ -39,6 +39,7 @@ final class ShardService {
   // Four ping intervals. A gateway pings only after an answer, so a ping proves both directions.
   private static final int MAX_TICKS_BETWEEN_PINGS = 8;
 
+  private final EventLoop loop;
   private final ClusterView cluster;
   private final List<ShardLeader> leaders = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
@@ -47,9 +48,12 @@ final class ShardService {
   private final ReportRouter reportRouter = new ReportRouter();
   private final SessionPresence sessionPresence;
   private final SocketOffloader offloader;
+  private final SaturationMeter saturation;
   private int connectedGatewayCount;
 
-  ShardService(ClusterView cluster, SessionPresence sessionPresence, SocketOffloader offloader) {
+  ShardService(EventLoop loop, ClusterView cluster, SessionPresence sessionPresence, SocketOffloader offloader) {
+    this.loop = loop;
+    saturation = new SaturationMeter(loop.getTimeNs());
     this.offloader = offloader;
     this.sessionPresence = sessionPresence;
     this.cluster = cluster;
@@ -103,9 +107,11 @@ final class ShardService {
     connectedGatewayCount = connectedGatewayIds.cardinality();
     sessionPresence.onTick();
     List<LeaderLoad> loads = new ArrayList<>();
+    saturation.startSample(loop.getTimeNs());
     for (ShardLeader leader : leaders) {
       leader.checkTime();
       loads.add(leader.getPipeline().takeLoad());
+      saturation.addApplyTime(leader.getShard(), loads.getLast().applyNs());
     }
     offloader.moveSockets(loads, links.stream().map(link -> link.connection).toList());
   }
@@ -202,7 +208,7 @@ final class ShardService {
       } else {
         presence.onPing();
       }
-      Ping.send(connection);
+      Ping.sendAnswer(connection, saturation.getSaturatedShard());
       ticksSincePing = 0;
       for (ShardLeader leader : leaders) {
         getChannel(leader).getFeed().announceDroppedFrame();
