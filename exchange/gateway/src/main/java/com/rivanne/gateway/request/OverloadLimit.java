@@ -20,13 +20,12 @@ import com.rivanne.gateway.context.LoopContext;
  *
  * <p>The queue is then limited to what the shard currently answers in its unloaded round trip and
  * 20 ms, or up to 200 ms if it otherwise serves under 75% of its capacity and its leader is not
- * saturated. All loops thus aim at
- * the same delay, whatever their shares of the shard. Beyond that, new orders and replaces are
- * refused or held (see {@link RequestQueue}), but only for instruments that are offered more than
- * their max-min fair share of that capacity. Cancels pass, and so does a credential that holds less
- * than an equal part of the limit. The limit ends after a second without an excess, or when the
- * leader changes. Until it has started and the queue has drained, which takes about 2 s, the whole
- * shard waits.
+ * saturated. All loops thus aim at the same delay, whatever their shares of the shard. Beyond that,
+ * new orders and replaces are refused or held (see {@link RequestQueue}), but only for instruments
+ * that are offered more than their max-min fair share of that capacity. Cancels pass, and so does a
+ * credential that holds less than an equal part of the limit. The limit ends after a second without
+ * an excess, or when the leader changes. Until it has started and the queue has drained, which
+ * takes about 2 s, the whole shard waits.
  */
 final class OverloadLimit {
   private static final int WINDOW_TICKS = 10;
@@ -45,7 +44,8 @@ final class OverloadLimit {
 
   // A limit below the round trip starves the shard, and a round trip can grow. So the limit doubles
   // after two ticks in which the shard answered less than this share of its capacity despite an
-  // excess, and otherwise decays. If the highest limit does not help, the capacity has fallen. So it
+  // excess, and otherwise decays. If the highest limit does not help, the capacity has fallen. So
+  // it
   // has if the leader is saturated: a higher limit would only take answers from the other loops,
   // which would then raise theirs.
   private static final double MIN_ANSWERED_SHARE = 0.75;

@@ -180,7 +180,10 @@ public final class RequestQueue {
   public void onTick() {
     tick++;
     // A client that fills its own window and then waits for results does not overload a shard.
-    overload.onTick(requestCount, pool.getRequestCount() > limits.maxSessionRequests(), leader.isSaturated(shard));
+    overload.onTick(
+        requestCount,
+        pool.getRequestCount() > limits.maxSessionRequests(),
+        leader.isSaturated(shard));
     long expiredTick = leader.isUnavailable() ? tick : tick - TIMEOUT_TICKS;
     // A shard that still answers will reach every forwarded batch. A timeout would only discard
     // those results and cause retries, which add load to an overloaded shard.

@@ -51,7 +51,11 @@ final class ShardService {
   private final SaturationMeter saturation;
   private int connectedGatewayCount;
 
-  ShardService(EventLoop loop, ClusterView cluster, SessionPresence sessionPresence, SocketOffloader offloader) {
+  ShardService(
+      EventLoop loop,
+      ClusterView cluster,
+      SessionPresence sessionPresence,
+      SocketOffloader offloader) {
     this.loop = loop;
     saturation = new SaturationMeter(loop.getTimeNs());
     this.offloader = offloader;
