@@ -18,6 +18,7 @@
 
 - [After its stages were reworked](order-path-stages.md)
 - [After drafts and the fixes for overload](order-path-drafts.md)
+- [On separate machines](separate-machines.md)
 
 ## Earlier measurements
 
