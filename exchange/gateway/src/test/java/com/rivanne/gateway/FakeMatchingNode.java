@@ -237,8 +237,6 @@ final class FakeMatchingNode {
       shard.pageCount++;
       int throughSequence = (int) request.afterSequence();
       while (throughSequence < Math.min(shard.reports.size(), shard.maxPageSequence)
-          && throughSequence != shard.blockedPageSequence
-          && throughSequence - request.afterSequence() < FakeShard.MAX_SCAN_LENGTH
           && writer.getByteCount() < request.maxBytes()) {
         ExecutionReport report = shard.reports.get(throughSequence++);
         if (request.selection().isSelected(report.getFirm(), report.getKind())) {

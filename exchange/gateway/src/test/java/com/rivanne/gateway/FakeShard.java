@@ -20,9 +20,6 @@ import java.util.Map;
 
 /** The committed state of one shard, which every {@link FakeMatchingNode} sees. */
 final class FakeShard {
-  /** The most sequences that one page covers, as on a real leader. */
-  static final int MAX_SCAN_LENGTH = 1 << 18;
-
   final int number;
   final List<ExecutionReport> reports = new ArrayList<>();
   final List<RequestRecord> appliedRequests = new ArrayList<>();
@@ -33,8 +30,6 @@ final class FakeShard {
   int batchCount;
   int pageCount;
   long maxPageSequence = Long.MAX_VALUE;
-  // A page that starts after this sequence is answered without progress.
-  long blockedPageSequence = -1;
   Reason refusal = Reason.NONE;
   Reason unlistedReason = Reason.UNKNOWN_INSTRUMENT;
   List<QueryResult.Match> extraMatches = List.of();

@@ -16,16 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Selects the lagging cursors that share the next page of reports or nets. Credentials take turns,
  * and the page starts at a cursor of the one whose turn it is. So neither the number nor the age of
  * one credential's cursors keeps another's from advancing. Loop-owned.
- *
- * <p>Cursors that advanced in turn would never meet, and each would read the same range again. A
- * turn is therefore postponed, for a bounded number of pages, while other cursors trail it by a
- * moderate distance. See journal/decisions/gateway/shared-report-scans.md.
  */
 final class PageScheduler<T> {
-  private static final int MAX_POSTPONED_PAGES = 16;
-  // In multiples of maxDistance.
-  private static final int MAX_JOIN_FACTOR = 64;
-
   private final Function<T, Session> sessionGetter;
   private final ToLongFunction<T> positionGetter;
   private final Comparator<T> order;
@@ -33,7 +25,6 @@ final class PageScheduler<T> {
   // Never iterated. It has at most one entry for each configured credential.
   private final Map<CredentialUsage, Long> lastTurns = new HashMap<>();
   private long turn;
-  private int postponedPageCount;
   private @Nullable Session pageOwner;
 
   /**
@@ -61,35 +52,18 @@ final class PageScheduler<T> {
         Collections.min(
             ready,
             Comparator.comparingLong(cursor -> lastTurns.getOrDefault(getUsage(cursor), 0L)));
-    T trailing =
-        ready.stream()
-            .filter(cursor -> computeDistance(cursor, first) <= MAX_JOIN_FACTOR * maxDistance)
-            .min(order)
-            .orElseThrow();
-    if (computeDistance(trailing, first) > maxDistance && postponedPageCount < MAX_POSTPONED_PAGES) {
-      postponedPageCount++;
-      return selectNearbyMembers(ready, trailing);
-    }
-    postponedPageCount = 0;
-    lastTurns.put(getUsage(first), ++turn);
-    return selectNearbyMembers(ready, first);
-  }
-
-  /** Starts the page at the lowest cursor of {@code center}'s credential that is near it. */
-  private List<T> selectNearbyMembers(List<T> ready, T center) {
-    CredentialUsage owner = getUsage(center);
-    pageOwner = sessionGetter.apply(center);
+    CredentialUsage owner = getUsage(first);
+    lastTurns.put(owner, ++turn);
+    pageOwner = sessionGetter.apply(first);
+    long position = positionGetter.applyAsLong(first);
     List<T> nearby =
         ready.stream()
-            .filter(cursor -> Math.abs(computeDistance(cursor, center)) <= maxDistance)
+            .filter(
+                cursor -> Math.abs(positionGetter.applyAsLong(cursor) - position) <= maxDistance)
             .toList();
     T start =
         nearby.stream().filter(cursor -> getUsage(cursor).equals(owner)).min(order).orElseThrow();
     return nearby.stream().filter(cursor -> order.compare(cursor, start) >= 0).toList();
-  }
-
-  private long computeDistance(T from, T to) {
-    return positionGetter.applyAsLong(to) - positionGetter.applyAsLong(from);
   }
 
   /** Charges the rows of the delivered page to the credential whose turn it was. */

@@ -53,7 +53,6 @@ public final class ShardFeed {
   private final ReportSubscribers subscribers;
   private final DeferredTask pageTask;
   private final PageScheduler<Subscription> pageScheduler;
-  private final PageScheduler<Subscription> backlogScheduler;
   // In order of filter version.
   private final SequencedSet<Subscription> joining = new LinkedHashSet<>();
   // With the feed's position when each fell behind, after which the frames hold its reports. The
@@ -81,17 +80,13 @@ public final class ShardFeed {
     this.subscribers = subscribers;
     backlog = new FeedBacklog(BACKLOG_PAGE_COUNT * context.limits().pageBytes());
     pageTask = new DeferredTask(context.loop(), this::sendPageRequest);
-    pageScheduler = createScheduler(shard);
-    backlogScheduler = createScheduler(shard);
-  }
-
-  private static PageScheduler<Subscription> createScheduler(int shard) {
     ToLongFunction<Subscription> cursorGetter = subscription -> subscription.getCursor(shard);
-    return new PageScheduler<>(
-        Subscription::getSession,
-        cursorGetter,
-        Comparator.comparingLong(cursorGetter),
-        MAX_SHARED_PAGE_DISTANCE);
+    pageScheduler =
+        new PageScheduler<>(
+            Subscription::getSession,
+            cursorGetter,
+            Comparator.comparingLong(cursorGetter),
+            MAX_SHARED_PAGE_DISTANCE);
   }
 
   /** Returns the report sequence through which the feed has been delivered. */
@@ -207,7 +202,7 @@ public final class ShardFeed {
       }
     }
     pageFactor = needsLargerPage ? Math.min(2 * pageFactor, MAX_PAGE_FACTOR) : 1;
-    finishPage(pageScheduler);
+    finishPage();
     // A busy leader answers with an empty range, and is asked again at the next tick.
     if (page.getThroughSequence() > page.getAfterSequence()) {
       requestPage();
@@ -215,7 +210,7 @@ public final class ShardFeed {
   }
 
   /** Replays the backlog to the members that are still receiving, and releases all members. */
-  private void finishPage(PageScheduler<Subscription> scheduler) {
+  private void finishPage() {
     long replayedSequence = position;
     for (Subscription member : pageMembers) {
       if (member.isReceivingPage()) {
@@ -225,7 +220,7 @@ public final class ShardFeed {
     if (replayedSequence < position) {
       backlog.replayReports(replayedSequence, this::deliverPageReport);
     }
-    scheduler.chargePage(pageReportCount);
+    pageScheduler.chargePage(pageReportCount);
     pageReportCount = 0;
     pageMembers.forEach(this::releaseMember);
     pageMembers.clear();
@@ -379,21 +374,19 @@ public final class ShardFeed {
     if (connection == null || !pageMembers.isEmpty()) {
       return;
     }
-    List<Subscription> started =
-        lagging.keySet().stream()
-            .filter(Subscription::isStarted)
-            .filter(member -> member.checkArchivedReports(shard, archivedSequence))
-            .toList();
-    // A session that was only congested needs nothing from the leader, and waits for no other.
-    pageMembers.addAll(backlogScheduler.selectMembers(started.stream().filter(this::hasReachedBacklog)));
-    if (!pageMembers.isEmpty()) {
-      pageMembers.forEach(member -> member.setReceivingPage(true));
-      finishPage(backlogScheduler);
-      requestPage();
+    pageMembers.addAll(
+        pageScheduler.selectMembers(
+            lagging.keySet().stream()
+                .filter(Subscription::isStarted)
+                .filter(member -> member.checkArchivedReports(shard, archivedSequence))));
+    if (pageMembers.isEmpty()) {
       return;
     }
-    pageMembers.addAll(pageScheduler.selectMembers(started.stream()));
-    if (pageMembers.isEmpty()) {
+    // A session that was only congested needs nothing from the leader.
+    if (pageMembers.stream().allMatch(this::hasReachedBacklog)) {
+      pageMembers.forEach(member -> member.setReceivingPage(true));
+      finishPage();
+      requestPage();
       return;
     }
     FirmBits fillFirms = new FirmBits();
