@@ -44,8 +44,9 @@ public final class ShardFeed {
   // A cursor that stays behind gets larger pages, up to a millisecond's work for the loop.
   private static final int MAX_PAGE_FACTOR = 8;
 
-  // Subscriptions share a page if their cursors are this close. Others take turns.
-  private static final long MAX_SHARED_PAGE_DISTANCE = 1 << 18;
+  // Subscriptions share a page if their cursors are this close, which is as far as a leader scans
+  // for one. Others take turns.
+  private static final long MAX_SHARED_PAGE_DISTANCE = 1 << 23;
 
   private final LoopContext context;
   private final int shard;

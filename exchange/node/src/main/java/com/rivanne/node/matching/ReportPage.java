@@ -16,17 +16,29 @@ final class ReportPage {
   private final ReportWriter writer = new ReportWriter();
   private final FeedFilter filter = new FeedFilter();
   private long lastSequence;
+  private long scannedSequence;
 
   ReportPage(Connection connection, PageRequest request, int maxBytes, long firstScanNumber) {
     this.connection = connection;
     this.request = request;
     this.maxBytes = Math.clamp(request.maxBytes(), 1, maxBytes);
     this.firstScanNumber = firstScanNumber;
+    scannedSequence = request.afterSequence();
     filter.addSelection(request.selection());
   }
 
-  long getAfterSequence() {
-    return request.afterSequence();
+  /** Returns the sequence after which the next scan must continue this page. */
+  long getScannedSequence() {
+    return scannedSequence;
+  }
+
+  /** Notes a scan that started at or before {@link #getScannedSequence}. */
+  void recordScan(long endSequence) {
+    scannedSequence = Math.max(scannedSequence, endSequence);
+  }
+
+  boolean hasAdvanced() {
+    return scannedSequence > request.afterSequence();
   }
 
   ReportSelection getSelection() {
@@ -41,7 +53,7 @@ final class ReportPage {
   /** Appends {@code report} if the request selects it, and returns whether it does. */
   boolean offerReport(ExecutionReport report) {
     if (!filter.isSelected(report.getFirm(), report.getKind())
-        || report.getSequence() <= request.afterSequence()) {
+        || report.getSequence() <= scannedSequence) {
       return false;
     }
     writer.appendReport(report);
@@ -54,7 +66,7 @@ final class ReportPage {
   }
 
   /** A full page ends at its last report, however far the scan has continued. */
-  void sendPage(long scannedSequence) {
+  void sendPage() {
     writer.sendPage(connection, request, isFull() ? lastSequence : scannedSequence);
   }
 }

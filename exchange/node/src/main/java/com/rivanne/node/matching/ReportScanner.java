@@ -10,16 +10,19 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Serves a leader's pages of past reports. After a failover every gateway loop needs the same range
- * for other firms, so one scan answers all waiting requests that it passes. See
+ * for other firms, so one scan fills all waiting pages that it passes. A page stays for the next
+ * scans until it is full or has reached the head, so that they need not wait for a round trip. See
  * journal/decisions/gateway/shared-report-scans.md. Owned by the shard's event loop.
  */
 final class ReportScanner {
   private static final int MAX_PENDING_PAGES = 256;
-  // The oldest request waits for those that trail it by up to this many sequences, but only for a
-  // few scans. Once they have reached it, all advance together.
-  private static final long MAX_JOIN_DISTANCE = 1 << 22;
-  private static final int MAX_SKIPPED_SCANS = 8;
-  private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(30);
+  // The oldest page waits for those that trail it by up to this many sequences. Once they have
+  // reached it, all advance together.
+  private static final long MAX_JOIN_DISTANCE = 1 << 25;
+  // After this many scans a page waits for no other, and is sent with any progress.
+  private static final int MAX_SCANS_PER_PAGE = 32;
+  private static final int PAUSE_PER_SCAN_DURATION = 3;
+  private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
   private final ShardHistory history;
@@ -43,7 +46,7 @@ final class ReportScanner {
   void readPage(Connection connection, PageRequest request) {
     ReportPage page = new ReportPage(connection, request, maxPageBytes, scanCount);
     if (!hasReports(page) || pendingPages.size() == MAX_PENDING_PAGES) {
-      page.sendPage(request.afterSequence());
+      page.sendPage();
       return;
     }
     pendingPages.add(page);
@@ -58,8 +61,8 @@ final class ReportScanner {
   }
 
   private boolean hasReports(ReportPage page) {
-    return page.getAfterSequence() >= history.getDays().getArchivedSequence()
-        && page.getAfterSequence() < history.getLastSequence();
+    return page.getScannedSequence() >= history.getDays().getArchivedSequence()
+        && page.getScannedSequence() < history.getLastSequence();
   }
 
   private void startNextScan() {
@@ -68,7 +71,7 @@ final class ReportScanner {
     }
     for (ReportPage page : List.copyOf(pendingPages)) {
       if (!hasReports(page)) {
-        answerPage(page, page.getAfterSequence());
+        answerPage(page);
       }
     }
     scanning = !pendingPages.isEmpty();
@@ -77,7 +80,7 @@ final class ReportScanner {
     }
     long startSequence = selectStartSequence();
     List<ReportPage> pages =
-        pendingPages.stream().filter(page -> page.getAfterSequence() >= startSequence).toList();
+        pendingPages.stream().filter(page -> page.getScannedSequence() >= startSequence).toList();
     long startTimeNs = loop.getTimeNs();
     scanCount++;
     history
@@ -95,23 +98,30 @@ final class ReportScanner {
 
   private long selectStartSequence() {
     ReportPage oldest = pendingPages.getFirst();
-    long distance =
-        scanCount - oldest.getFirstScanNumber() < MAX_SKIPPED_SCANS ? MAX_JOIN_DISTANCE : 0;
+    long distance = isOverdue(oldest) ? 0 : MAX_JOIN_DISTANCE;
     return pendingPages.stream()
-        .mapToLong(ReportPage::getAfterSequence)
-        .filter(sequence -> sequence >= oldest.getAfterSequence() - distance)
+        .mapToLong(ReportPage::getScannedSequence)
+        .filter(sequence -> sequence >= oldest.getScannedSequence() - distance)
         .min()
         .orElseThrow();
   }
 
   private void finishScan(
       List<ReportPage> pages, long startSequence, long endSequence, long durationNs) {
-    // The pause lets the answered gateways ask again before the next scan, and leaves CPU time to
-    // the event loops. A single reader gets none.
-    long pauseNs = pendingPages.size() > 1 ? Math.min(durationNs, MAX_PAUSE_NS) : 0;
+    // While sessions keep arriving, each needs the latest seconds. A pause at the head lets them
+    // share the next scan, and leaves CPU time to the event loops. A single reader gets none.
+    long pauseNs =
+        pendingPages.size() > 1 && endSequence >= history.getLastSequence()
+            ? Math.min(PAUSE_PER_SCAN_DURATION * durationNs, MAX_PAUSE_NS)
+            : 0;
     for (ReportPage page : pages) {
-      if (page.getAfterSequence() < endSequence || page.getAfterSequence() == startSequence) {
-        answerPage(page, endSequence);
+      page.recordScan(endSequence);
+      boolean isStalled = page.getScannedSequence() == startSequence;
+      if (page.isFull()
+          || !hasReports(page)
+          || isStalled
+          || (page.hasAdvanced() && isOverdue(page))) {
+        answerPage(page);
       }
     }
     scanning = pauseNs > 0 || !pendingPages.isEmpty();
@@ -120,8 +130,12 @@ final class ReportScanner {
     }
   }
 
-  private void answerPage(ReportPage page, long scannedSequence) {
+  private boolean isOverdue(ReportPage page) {
+    return scanCount - page.getFirstScanNumber() >= MAX_SCANS_PER_PAGE;
+  }
+
+  private void answerPage(ReportPage page) {
     pendingPages.remove(page);
-    page.sendPage(scannedSequence);
+    page.sendPage();
   }
 }

@@ -39,7 +39,7 @@ final class SharedScan implements ReportSink {
     if (hasFullPage) {
       hasFullPage = false;
       openPages.removeIf(ReportPage::isFull);
-      finished = openPages.stream().allMatch(page -> page.getAfterSequence() >= lastSequence);
+      finished = openPages.stream().allMatch(page -> page.getScannedSequence() >= lastSequence);
     }
     return finished;
   }

@@ -288,6 +288,31 @@ class MatchingRoleTest extends MatchingRoleFixture {
   }
 
   @Test
+  void shouldFillAPageFromSeveralScansButSendItBeforeALongHistoryEnds() {
+    int batchCount = 30;
+    int orderCount = batchCount * 200 + 2;
+    sendBatch(gateway, 1, 1, 2, 1);
+    for (long index = 0; index < batchCount; index++) {
+      long[] ids = LongStream.rangeClosed(index * 200 + 1, (index + 1) * 200).toArray();
+      sendBatch(gateway, 1, index + 2, 1, ids);
+    }
+    sendBatch(gateway, 1, batchCount + 2, 2, 2);
+    commitEntries();
+    ReportSelection firm2 = new ReportSelection(FirmSet.of(2), FirmSet.of(2));
+
+    for (long cursor = 0; cursor < orderCount; cursor = gateway.pages.getLast().throughSequence()) {
+      PageRequest request = new PageRequest(0, 1, cursor, Integer.MAX_VALUE, firm2);
+      runOnHost(gatewayHost, () -> request.send(gateway.connection));
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    // A scan covers at most 128 sequences here, and a page 32 scans.
+    assertThat(gateway.pages)
+        .map(Reports::clientOrderIds)
+        .containsExactly(listIds(1, 1), listIds(2, 2));
+  }
+
+  @Test
   void shouldAnswerQueryOnlyAfterLeadershipIsConfirmed() {
     sendBatch(gateway, 1, 1, 1, 10);
     sendQueries(2);
