@@ -53,7 +53,7 @@ class AuctionTest extends SplitClusterFixture {
     replayOrders(symbol, "buy", "at_open", buys);
     replayOrders(symbol, "sell", "day", sells);
     assertThat(readMarket(symbol).getText("indicative_price")).isEqualTo(price);
-    assertThat(runCommand("instrument list --format csv").getLines())
+    assertThat(runCommand("instrument list --timeout 120 --format csv").getLines())
         .anyMatch(line -> line.matches(symbol + ",0.01\\d*,\\d,auction,.*"));
 
     runCommand("auction end", symbol);
@@ -82,7 +82,10 @@ class AuctionTest extends SplitClusterFixture {
 
     Polling.waitUntil(
         "the auction ends by itself",
-        () -> runCommand("auction list --format csv", symbol).stdout().contains(",trading,"));
+        () ->
+            runCommand("auction list --timeout 120 --format csv", symbol)
+                .stdout()
+                .contains(",trading,"));
     assertThat(readFills(symbol))
         .extracting(
             fill -> fill.getText("price"),

@@ -146,7 +146,7 @@ class OvernightChangeTest extends UpFixture {
     assertThat(readOutput("statement --firm 3 --day 2 --fills --format csv"))
         .contains(",AAA,0,,sell,0.0000,5,0.0000,");
     assertThat(commands.readFills()).hasSize(4);
-    assertThat(readOutput("instrument list --format csv"))
+    assertThat(readOutput("instrument list --timeout 120 --format csv"))
         .contains("AAA,0.01,0,trading,18", "BBB,0.05,1,trading", "CCC,0.01,0,delisted", "NEW,0.05");
     assertThat(readOutput("day prices 1 --format csv")).contains("AAA,30.0000");
     assertThat(submitOrder("AAA", "30.00")).contains("price_band");

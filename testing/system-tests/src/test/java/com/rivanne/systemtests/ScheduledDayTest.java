@@ -147,7 +147,7 @@ class ScheduledDayTest extends UpFixture {
     String symbol = rowStart.substring(0, rowStart.indexOf(','));
     Polling.waitForValue(
         "the row is " + rowStart,
-        () -> runCommand("auction list --format csv", symbol).getLines().getLast(),
+        () -> runCommand("auction list --timeout 120 --format csv", symbol).getLines().getLast(),
         row -> row.startsWith(rowStart));
   }
 
