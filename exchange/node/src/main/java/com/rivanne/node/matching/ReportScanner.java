@@ -21,8 +21,8 @@ final class ReportScanner {
   private static final long MAX_JOIN_DISTANCE = 1 << 25;
   // After this many scans a page waits for no other, and is sent with any progress.
   private static final int MAX_SCANS_PER_PAGE = 32;
-  private static final int PAUSE_PER_SCAN_DURATION = 3;
-  private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int PAUSE_PER_PASS_DURATION = 7;
+  private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
   private final ShardHistory history;
@@ -30,6 +30,8 @@ final class ReportScanner {
   // In order of arrival.
   private final List<ReportPage> pendingPages = new ArrayList<>();
   private long scanCount;
+  // Of the scans since one last reached the head.
+  private long passDurationNs;
   private boolean scanning;
   private boolean stopped;
 
@@ -108,12 +110,7 @@ final class ReportScanner {
 
   private void finishScan(
       List<ReportPage> pages, long startSequence, long endSequence, long durationNs) {
-    // While sessions keep arriving, each needs the latest seconds. A pause at the head lets them
-    // share the next scan, and leaves CPU time to the event loops. A single reader gets none.
-    long pauseNs =
-        pendingPages.size() > 1 && endSequence >= history.getLastSequence()
-            ? Math.min(PAUSE_PER_SCAN_DURATION * durationNs, MAX_PAUSE_NS)
-            : 0;
+    boolean isShared = pendingPages.size() > 1;
     for (ReportPage page : pages) {
       page.recordScan(endSequence);
       boolean isStalled = page.getScannedSequence() == startSequence;
@@ -124,10 +121,25 @@ final class ReportScanner {
         answerPage(page);
       }
     }
+    passDurationNs += durationNs;
+    long pauseNs = endSequence >= history.getLastSequence() ? finishPass(isShared) : 0;
     scanning = pauseNs > 0 || !pendingPages.isEmpty();
     if (scanning) {
       loop.schedule(pauseNs, this::startNextScan);
     }
+  }
+
+  /**
+   * Returns the pause after a pass that has reached the head. While sessions keep arriving, each
+   * needs the latest seconds. The pause lets them share the next pass, and leaves CPU time to the
+   * event loops. A single reader gets none, and neither does a page that the last scan left.
+   */
+  private long finishPass(boolean isShared) {
+    long pauseNs = Math.min(PAUSE_PER_PASS_DURATION * passDurationNs, MAX_PAUSE_NS);
+    passDurationNs = 0;
+    boolean hasEarlierPage =
+        !pendingPages.isEmpty() && pendingPages.getFirst().getFirstScanNumber() < scanCount;
+    return isShared && !hasEarlierPage ? pauseNs : 0;
   }
 
   private boolean isOverdue(ReportPage page) {
