@@ -30,9 +30,13 @@ public final class LabelOptions {
 
   /**
    * Returns {@code addresses} with the given labels. Another zone does not inherit the rack. A
-   * misspelled zone would count as an independent one, so an unknown zone needs a confirmation.
+   * misspelled zone would count as an independent one, so an unknown zone needs a confirmation. In
+   * a cluster with only racks, {@code --zone} alone names the rack, as it did in release 0.3.0.
    */
   public NodeAddresses applyTo(NodeAddresses addresses, Deployment deployment) {
+    if (zone != null && rack == null && !isNewZone && hasOnlyRacks(deployment)) {
+      return addresses.withLabels(null, FailureDomains.parseLabel(zone));
+    }
     String newZone = zone == null ? addresses.zone() : FailureDomains.parseLabel(zone);
     List<String> knownZones = deployment.listZones();
     if (zone != null && !isNewZone && !knownZones.isEmpty() && !knownZones.contains(newZone)) {
@@ -42,5 +46,10 @@ public final class LabelOptions {
     }
     String keptRack = Objects.equals(newZone, addresses.zone()) ? addresses.rack() : null;
     return addresses.withLabels(newZone, rack == null ? keptRack : FailureDomains.parseLabel(rack));
+  }
+
+  private static boolean hasOnlyRacks(Deployment deployment) {
+    return deployment.listZones().isEmpty()
+        && deployment.addresses().stream().anyMatch(addresses -> addresses.rack() != null);
   }
 }

@@ -228,11 +228,12 @@ public final class AddNodeCommand extends TopologyCommand {
   private NodeAddresses addLabels(
       NodeAddresses addresses, Deployment deployment, NodeConfig model) {
     NodeAddresses modelAddresses = deployment.getAddresses(model);
-    if (!labels.hasRack() && modelAddresses.rack() != null && modelAddresses.zone() == null) {
+    NodeAddresses labeled = labels.applyTo(addresses, deployment);
+    if (labeled.rack() == null && modelAddresses.rack() != null && modelAddresses.zone() == null) {
       throw new InputException("--rack is required, because " + model.name() + " has a rack");
     }
     if (labels.hasZone() || modelAddresses.zone() == null) {
-      return labels.applyTo(addresses, deployment);
+      return labeled;
     }
     if (!addresses.nodePort().advertised().isLoopback()) {
       throw new InputException(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.cli.CommandResult;
+import com.rivanne.cli.common.LabelOptions;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
@@ -31,8 +32,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Node {@code n} of each role is in {@code zone-(1 + (n - 1) % 3)}. */
 class ZoneRuleTest {
@@ -64,6 +67,22 @@ class ZoneRuleTest {
         .assertBadInput("no gateway would remain without zone 'zone-1'");
 
     assertThat(directory.root()).doesNotExist();
+  }
+
+  @Test
+  void shouldTakeTheZoneOptionForTheRackInAClusterWithOnlyRacks() {
+    Deployment racks = addRacks(deployment);
+    for (NodeConfig node : racks.config().nodes()) {
+      racks = setZone(racks, node, null);
+    }
+    NodeAddresses unlabeled = racks.addresses().getFirst().withLabels(null, null);
+
+    assertThat(parseLabels("--zone", "R1").applyTo(unlabeled, racks))
+        .isEqualTo(unlabeled.withLabels(null, "r1"));
+    assertThat(parseLabels("--zone", "east", "--rack", "r1").applyTo(unlabeled, racks))
+        .isEqualTo(unlabeled.withLabels("east", "r1"));
+    assertThat(parseLabels("--zone", "zone-1").applyTo(unlabeled, addRacks(deployment)))
+        .isEqualTo(unlabeled.withLabels("zone-1", null));
   }
 
   @Test
@@ -206,7 +225,11 @@ class ZoneRuleTest {
     }
   }
 
-  private static Deployment setZone(Deployment original, NodeConfig node, String zone) {
+  private static LabelOptions parseLabels(String... arguments) {
+    return CommandLine.populateCommand(new LabelOptions(), arguments);
+  }
+
+  private static Deployment setZone(Deployment original, NodeConfig node, @Nullable String zone) {
     NodeAddresses addresses = original.getAddresses(node);
     return original.withAddresses(node, addresses.withLabels(zone, addresses.rack()));
   }
