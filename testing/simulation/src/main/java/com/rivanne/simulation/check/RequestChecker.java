@@ -6,6 +6,7 @@ import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ResultStatus;
+import com.rivanne.protocol.TimeInForce;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Report;
 import com.rivanne.simulation.history.Request;
@@ -83,6 +84,9 @@ final class RequestChecker {
                     submission.isFinal() || submission.getStatus() == ResultStatus.UNKNOWN)
             .toList();
     checkRule(!causes.isEmpty(), "a busy or unavailable request does nothing", report, submissions);
+    if (report.kind() == ReportKind.ACCEPTED) {
+      checkOrderTerms(causes.getFirst().request(), index.getReports(report.orderId()));
+    }
     checkRule(
         causes.stream().anyMatch(cause -> cause.seenFillEpoch() <= report.epoch()),
         "an order never settles before a fill that its sender had seen",
@@ -109,6 +113,36 @@ final class RequestChecker {
       long lastNumber = lastNumberByStream.merge(stream, cause.number(), Math::max);
       checkRule(
           lastNumber == cause.number(), "a session's requests apply in send order", cause, report);
+    }
+  }
+
+  private static void checkOrderTerms(Request order, List<Report> reports) {
+    long takenQuantity =
+        reports.stream()
+            .filter(report -> report.aggressor() && report.getKey().equals(order.key()))
+            .mapToLong(Report::quantity)
+            .sum();
+    checkRule(
+        !order.postOnly() || takenQuantity == 0,
+        "a post-only order is never the aggressor",
+        order,
+        reports);
+    checkRule(
+        order.timeInForce() != TimeInForce.FOK
+            || takenQuantity == 0
+            || takenQuantity == order.quantity(),
+        "a fill-or-kill order trades in full or not at all",
+        order,
+        reports);
+    if (order.timeInForce() == TimeInForce.IOC || order.timeInForce() == TimeInForce.FOK) {
+      Report last = reports.getLast();
+      checkRule(
+          last.remainingQuantity() == 0
+              && last.timeUs() == reports.getFirst().timeUs()
+              && (last.aggressor() || last.kind() == ReportKind.CANCELLED),
+          "an immediate order never rests",
+          order,
+          reports);
     }
   }
 
