@@ -98,9 +98,95 @@ ANOMALIES = {
 }
 
 
+def is_auction_fill(event):
+    return not event["row"]["aggressor_side"]
+
+
+def is_split(event):
+    return event["row"]["type"] == "split"
+
+
+def has_reason(reason):
+    return lambda event: event["reason"] == reason
+
+
+def add_second_order(event):
+    return [event, event | {"order_id": "1"}]
+
+
+def reject_as_first_order(event):
+    return [event | {"client_order_id": "first", "answer_time": 0}, event]
+
+
+def postpone_step(step):
+    return lambda event: [event | {step: event[step] + 600}]
+
+
+def clear_prices(event):
+    return [event | {"rows": [row | {"closing_price": "1.0000"} for row in event["rows"]]}]
+
+
+# Name: (method of DayChecker, kind of event, selector, mutation)
+DAY_ANOMALIES = {
+    "retry with another order ID": ("check_results", "order", is_acceptance, add_second_order),
+    "order off the new tick": (
+        "check_results",
+        "order",
+        has_reason("price_off_tick"),
+        set_field("reason", value=None),
+    ),
+    "early delisting": (
+        "check_results",
+        "order",
+        is_acceptance,
+        set_field("reason", value="instrument_delisted"),
+    ),
+    "early close": ("check_results", "session", bool, postpone_step("close")),
+    "early open": ("check_sessions", "session", bool, postpone_step("open")),
+    "lost auction fill": ("check_sessions", "fill", is_auction_fill, drop_event),
+    "repeated auction fill": ("check_sessions", "fill", is_auction_fill, repeat_event),
+    "wrong auction price": (
+        "check_sessions",
+        "fill",
+        is_auction_fill,
+        set_field("row", "price", value="10.11"),
+    ),
+    "wrong closing price": ("check_closing_prices", "closing_prices", bool, clear_prices),
+    "lost bust": ("check_busts", "bust", bool, drop_event),
+    "repeated bust": ("check_busts", "bust", bool, repeat_event),
+    "bust before its fill": ("check_busts", "bust", bool, set_field("row", "bust_epoch", value="1")),
+    "bust not told": ("check_busts", "fill_page", lambda event: event["busts"], set_field("busts", value=[])),
+    "exposure above the bound": (
+        "check_credit_limits",
+        "credit_limit",
+        bool,
+        set_field("bound", value="10000"),
+    ),
+    "early credit rejection": (
+        "check_credit_limits",
+        "order",
+        has_reason("credit_limit"),
+        reject_as_first_order,
+    ),
+    "wrong usage": ("check_credit_usage", "credit_usage", bool, set_field("gross_exposure", value="0.01")),
+    "lost change": ("check_changes", "change", bool, drop_event),
+    "split before its day": ("check_changes", "change", is_split, set_field("row", "epoch", value="1")),
+    "split applied twice": ("check_feed", "change", is_split, repeat_event),
+    "bust without nets": ("check_feed", "bust", bool, drop_event),
+    "lost epoch": ("check_feed", "epoch", bool, drop_event),
+    "repeated epoch": ("check_feed", "epoch", bool, repeat_event),
+    "lost rows": ("check_feed", "epoch", lambda event: event["rows"], set_field("rows", value=[])),
+    "wrong hash": ("check_feed", "epoch", bool, set_field("hash", value="0")),
+    "lost end of day": (
+        "check_feed",
+        "epoch",
+        lambda event: event["end_of_day"],
+        set_field("end_of_day", value=False),
+    ),
+}
+
+
 def plant_anomaly(events, kind, is_selected, mutate_event):
-    indexes = [
-        index for index, event in enumerate(events) if event["kind"] == kind and is_selected(event)
-    ]
+    indexes = [index for index, event in enumerate(events) if event["kind"] == kind and is_selected(event)]
     index = indexes[len(indexes) // 2]
     return events[:index] + mutate_event(events[index]) + events[index + 1 :]

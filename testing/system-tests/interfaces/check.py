@@ -4,23 +4,16 @@
 Usage: check.py RECORD
 """
 
-import json
 import sys
 from collections import Counter, defaultdict
 from decimal import Decimal
 
-from anomalies import ANOMALIES, plant_anomaly
+from anomalies import ANOMALIES
+from checking import RecordChecker, group_by, run_checker
 
 SIDES = ("buy", "sell")
 # Quantities by side and price.
 Book = dict[tuple[str, Decimal], int]
-
-
-def group_by(items, get_key):
-    groups = defaultdict(list)
-    for item in items:
-        groups[get_key(item)].append(item)
-    return groups
 
 
 def parse_fix_result(message):
@@ -38,13 +31,11 @@ def parse_fix_result(message):
     return None
 
 
-class Checker:
+class Checker(RecordChecker):
     """The fills and order states that were read after the last fault are the reference for all answers."""
 
     def __init__(self, events):
-        self.violations = defaultdict(list)
-        self.counts: Counter[str] = Counter()
-        self.events = group_by(events, lambda event: event["kind"])
+        super().__init__(events)
         self.requests = {event["client_order_id"]: event for event in self.events["request"]}
         self.orders = {
             key: request for key, request in self.requests.items() if request["action"] == "new"
@@ -81,10 +72,6 @@ class Checker:
                 }
                 self.results[message.get("11") or message.get("379")].append(answer)
 
-    def require(self, condition, check, *evidence):
-        if not condition:
-            self.violations[check].append(evidence)
-
     def require_executions(self, actual, expected, check, reader):
         difference = (Counter(actual) - Counter(expected)) + (Counter(expected) - Counter(actual))
         self.require(
@@ -98,14 +85,6 @@ class Checker:
         for executions in group_by(actual, lambda execution: execution[0]).values():
             sequences = [execution[1] for execution in executions]
             self.require(sequences == sorted(sequences), check, reader, "out of order")
-
-    def check_progress(self):
-        self.require(self.events["finished"], "PROGRESS", "the record is incomplete")
-        self.require(not self.events["client_failure"], "PROGRESS", self.events["client_failure"])
-        for event in self.events["http_failure"]:
-            self.require(event["status"] in (0, 409, 422, 429, 503, 504), "PROGRESS", event)
-        for event in self.events["command_failure"]:
-            self.require(event["exit_code"] == 1, "PROGRESS", event)
 
     def check_results(self):
         for key, request in self.requests.items():
@@ -451,34 +430,5 @@ class Checker:
         return self.violations
 
 
-def main():
-    if len(sys.argv) != 2:
-        sys.exit(__doc__)
-    with open(sys.argv[1]) as record:
-        events = [json.loads(line) for line in record]
-    checker = Checker(events)
-    for check, evidence in checker.check_all().items():
-        print(
-            f"VIOLATED {check}, {len(evidence)} times:",
-            *(str(each)[:900] for each in evidence[:4]),
-            sep="\n  ",
-        )
-    print(json.dumps(checker.counts, sort_keys=True), flush=True)
-    if checker.violations:
-        return 1
-    missed = []
-    for name, (method, *mutation) in ANOMALIES.items():
-        mutant = Checker(plant_anomaly(events, *mutation))
-        getattr(mutant, method)()
-        if not mutant.violations:
-            missed.append(name)
-    print(
-        f"No violation. {len(ANOMALIES) - len(missed)} of {len(ANOMALIES)} planted anomalies reported.",
-        *missed,
-        sep="\n  ",
-    )
-    return 1 if missed else 0
-
-
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_checker(Checker, ANOMALIES, __doc__))

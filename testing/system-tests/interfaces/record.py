@@ -4,140 +4,32 @@
 docs/contributors/testing.md describes the run and its checker.
 """
 
-import argparse
 import csv
-import http.client
 import itertools
-import json
-import os
 import random
-import ssl
 import subprocess
 import sys
 import threading
 import time
-import tomllib
-import traceback
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
-from urllib.parse import urlencode
 
 from fix_initiator import FixInitiator, format_time
+from recording import FINAL_RESULTS, INSTRUMENTS, Recording, join_threads, parse_address, run_recorder
 
-# Just below the 64 firms and instruments that `rivanne record` uses in a cluster of default size.
+# Just below the 64 firms that `rivanne record` uses in a cluster of default size.
 FIRMS = list(range(39933, 39937))
-INSTRUMENTS = [f"RV{number}" for number in range(2329, 2337)]
-FINAL_RESULTS = ("accepted", "rejected")
 ORDER_COLUMNS = (
     "firm client_order_id action instrument side type time_in_force price quantity original_client_order_id"
 ).split()
 DRAIN_TIME_S = 15
 
 
-def parse_address(address):
-    host, port = address.replace("\\", "").strip().rsplit(":", 1)
-    return host, int(port)
-
-
-class Recorder:
+class Recorder(Recording):
     def __init__(self, options):
-        self.options = options
-        self.output = open(options.record, "x")
-        self.lock = threading.Lock()
-        self.trading, self.reading = True, True
-        self.request_numbers = itertools.count(time.time_ns() // 1000)
-        self.orders, self.accepted_orders, self.followers = [], [], []
+        super().__init__(options, FIRMS)
+        self.orders, self.accepted_orders = [], []
         self.settled_epoch = 0
-        self.connections = threading.local()
-        self.token = self.issue_token()
-        self.tls = ssl.create_default_context(cafile=options.cluster / "credentials/ca.crt")
-        nodes = tomllib.loads((options.cluster / "cluster.toml").read_text())["nodes"]
-        self.gateways = [node for node in nodes if node["role"] == "gateway"]
-
-    def issue_token(self):
-        command = [
-            self.options.rivanne,
-            "credential",
-            f"interfaces-{next(self.request_numbers)}",
-            "--firms",
-            f"{FIRMS[0]}-{FIRMS[-1]}",
-        ]
-        credential_file = Path(
-            subprocess.check_output(
-                [*command, "--cluster", self.options.cluster], text=True
-            ).strip()
-        )
-        return next(
-            line[6:]
-            for line in credential_file.read_text().splitlines()
-            if line.startswith("token=")
-        )
-
-    def write_event(self, kind, **fields):
-        with self.lock:
-            if not self.output.closed:
-                print(
-                    json.dumps({"kind": kind, "time": time.monotonic()} | fields),
-                    file=self.output,
-                    flush=True,
-                )
-
-    def start_thread(self, function, *arguments):
-        def run_function():
-            try:
-                function(*arguments)
-            except Exception:
-                self.write_event("client_failure", cause=traceback.format_exc())
-
-        thread = threading.Thread(target=run_function, daemon=True)
-        thread.start()
-        return thread
-
-    def build_command(self, *arguments):
-        return [
-            self.options.rivanne,
-            *map(str, arguments),
-            "--format",
-            "csv",
-            "--cluster",
-            self.options.cluster,
-        ]
-
-    def run_command(self, *arguments, stdin=""):
-        process = subprocess.run(
-            self.build_command(*arguments), input=stdin, capture_output=True, text=True
-        )
-        if process.returncode != 0:
-            self.write_event(
-                "command_failure",
-                command=arguments[0],
-                exit_code=process.returncode,
-                cause=process.stderr,
-            )
-        return process.returncode, list(csv.DictReader(process.stdout.splitlines()))
-
-    def call_http(self, path, body=None, **parameters):
-        """Returns the status and the body from a random gateway, or status 0 without a response."""
-        address = random.choice(self.gateways)["http_address"]
-        connections = vars(self.connections)
-        if address not in connections:
-            host, port = parse_address(address)
-            connections[address] = http.client.HTTPSConnection(host, port, context=self.tls, timeout=8)
-        try:
-            url = f"/v1/{path}?{urlencode(parameters)}".rstrip("?")
-            headers = {"Authorization": f"Bearer {self.token}"}
-            connections[address].request(
-                "POST" if body else "GET", url, body and json.dumps(body), headers
-            )
-            response = connections[address].getresponse()
-            status, answer = response.status, json.loads(response.read())
-        except (OSError, http.client.HTTPException):
-            connections.pop(address).close()
-            status, answer = 0, {}
-        if status != 200:
-            self.write_event("http_failure", path=path, status=status, answer=answer)
-        return status, answer
 
     def create_request(self, interface):
         request: dict[str, Any] = {"client_order_id": f"{interface}-{next(self.request_numbers)}"}
@@ -396,32 +288,6 @@ class Recorder:
         if join_threads(readers) and self.read_final_state(book_arguments) and all_stopped:
             self.write_event("finished", followed_firm=FIRMS[0])
 
-    def close(self):
-        with self.lock:
-            self.output.close()
-        for process in self.followers:
-            process.terminate()
-
-
-def join_threads(threads, timeout_s=120):
-    deadline = time.monotonic() + timeout_s
-    for thread in threads:
-        thread.join(max(0, deadline - time.monotonic()))
-    return not any(thread.is_alive() for thread in threads)
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("record", help="the JSON lines file to create")
-    parser.add_argument("--cluster", type=Path, default=os.environ.get("RIVANNE_CLUSTER", "rivanne-cluster"))
-    parser.add_argument("--rivanne", default="./rivanne", help="the launcher")
-    parser.add_argument("--duration", type=int, default=60, help="seconds of trading")
-    recorder = Recorder(parser.parse_args())
-    try:
-        recorder.run_clients()
-    finally:
-        recorder.close()
-
 
 if __name__ == "__main__":
-    main()
+    run_recorder(Recorder, __doc__)
