@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Restores each backup that {@code scripts/write-stored-backup} has stored. */
 class StoredBackupTest extends UpFixture {
+  private static final String VERSION_OF_THIS_RELEASE = "0.4.0";
+  private static final Set<String> VERSIONS_WITHOUT_ANSWERS = Set.of("0.1.0", "0.2.0", "0.3.0");
+
   static List<Path> listVersions() throws IOException {
     try (Stream<Path> versions = Files.list(Path.of("stored-backups"))) {
       return versions.toList();
@@ -61,6 +65,9 @@ class StoredBackupTest extends UpFixture {
             (actual, expected) -> assertThat(actual).startsWith(expected));
     commands.runInProcess("revoke operator").assertSuccess();
     commands.runInProcess("credential operator --firms all").assertSuccess();
+    if (!VERSIONS_WITHOUT_ANSWERS.contains(version.getFileName().toString())) {
+      checkAnswers(version.resolve("answers.txt"));
+    }
     commands
         .runInProcess(
             "replay",
@@ -72,8 +79,19 @@ class StoredBackupTest extends UpFixture {
     commands.assertAuditPasses();
 
     assertThat(commands.runInProcess("backup", backup).assertExitCode(1).stderr())
-        .contains("another release", "use a new directory");
+        .contains(
+            version.endsWith(VERSION_OF_THIS_RELEASE) ? "does not continue" : "another release",
+            "use a new directory");
     assertThat(backup.resolve("manifest")).hasBinaryContent(manifest);
+  }
+
+  private void checkAnswers(Path file) throws IOException {
+    assertThat(RecordedAnswer.readAnswers(file))
+        .isNotEmpty()
+        .allSatisfy(
+            answer ->
+                assertThat(commands.runInProcess(answer.command() + " --format csv").stdout())
+                    .isEqualTo(answer.stdout()));
   }
 
   /** The keys and tokens are not stored. Every other byte of the manifest stays the release's. */

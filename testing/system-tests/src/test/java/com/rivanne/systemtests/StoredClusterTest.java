@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -27,7 +26,6 @@ class StoredClusterTest extends UpFixture {
       "order submit --firm 2 --client-order-id limit --instrument AAA --side buy --price 10"
           + " --quantity 51 --trading-day 3";
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
-  private static final Pattern ANSWER = Pattern.compile("\\$ (?<command>.*)\n(?<stdout>[^$]*)");
 
   static List<Path> listVersions() throws IOException {
     try (Stream<Path> versions = Files.list(Path.of("stored-clusters"))) {
@@ -38,19 +36,17 @@ class StoredClusterTest extends UpFixture {
   @ParameterizedTest
   @MethodSource("listVersions")
   void shouldGiveTheRecordedAnswersAndPassTheAudit(Path version) throws IOException {
-
-    List<MatchResult> answers =
-        ANSWER.matcher(Files.readString(version.resolve("answers.txt"))).results().toList();
+    List<RecordedAnswer> answers = RecordedAnswer.readAnswers(version.resolve("answers.txt"));
 
     startCluster(version);
 
     assertThat(answers).isNotEmpty();
-    for (MatchResult answer : answers) {
-      String command = answer.group("command");
+    for (RecordedAnswer answer : answers) {
+      String command = answer.command();
       // Earlier releases called this result rejected, although the request had been executed.
       String expected =
           answer
-              .group("stdout")
+              .stdout()
               .replace("rejected,trading_day_archived", "unknown,trading_day_archived");
       if (command.startsWith("replay CLUSTER/new.csv") && isBeforeClusterVersion4(version)) {
         // An upgrade step: firm 2 sells 50 at 8.25 to higher bids, above its stored limit of 500.
