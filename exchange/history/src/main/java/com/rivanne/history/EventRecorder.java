@@ -12,12 +12,12 @@ import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.MatchedTrade;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.Timestamps;
-import com.rivanne.protocol.Trade;
 import com.rivanne.storage.CorruptDataException;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -265,7 +265,7 @@ public final class EventRecorder {
   }
 
   /** Records a fill of the order in progress. {@code fillSequence} counts within the instrument. */
-  public void appendFill(long fillSequence, long price, long quantity, Trade.Party passive) {
+  public void appendFill(long fillSequence, long price, long quantity, MatchedTrade.Party passive) {
     checkOrderInProgress(true);
     if (quantity < 1 || quantity > event.remainingQuantity) {
       throw new IllegalArgumentException(
@@ -278,14 +278,14 @@ public final class EventRecorder {
   }
 
   /** Records a trade between two resting orders. Needs {@link #finishLegacyBlock}. */
-  public void appendAuctionTrade(Trade trade) {
+  public void appendAuctionTrade(MatchedTrade trade) {
     checkOrderInProgress(false);
     // An order's fills are consecutive, so it gets one index entry for each block.
     boolean followsFill = event.getType() == EventType.AUCTION_FILL;
     long previousBlock = log.getOpenBlockNumber();
     startEvent(EventType.AUCTION_FILL);
     followsFill &= previousBlock == log.getOpenBlockNumber();
-    Trade.Party buyer = trade.getBuyer();
+    MatchedTrade.Party buyer = trade.getBuyer();
     long buyerSequence = OrderIds.getReportSequence(buyer.getOrderId());
     long sellerSequence = OrderIds.getReportSequence(trade.getSeller().getOrderId());
     if (!followsFill || buyerSequence != event.orderSequence) {
@@ -352,7 +352,7 @@ public final class EventRecorder {
     return busts;
   }
 
-  private void addFill(long fillSequence, long price, long quantity, Trade.Party passive) {
+  private void addFill(long fillSequence, long price, long quantity, MatchedTrade.Party passive) {
     event.addFill(quantity);
     event.fillSequence = fillSequence;
     event.fillPrice = price;

@@ -10,10 +10,10 @@ import com.rivanne.cluster.history.FillsRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.MatchedTrade;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
-import com.rivanne.protocol.Trade;
 import com.rivanne.protocol.wire.OrderDetails;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,7 @@ class AuctionFillTest {
     replica.history.getRecorder().finishLegacyBlock();
     long earlyBuyerId = acceptOrder(8, "early-buy", Side.BUY, 100, 1);
     long earlySellerId = acceptOrder(8, "early-sell", Side.SELL, 90, 1);
-    Trade trade = new Trade().setTerms(INSTRUMENT, 1, AUCTION_PRICE, 1);
+    MatchedTrade trade = new MatchedTrade().setTerms(INSTRUMENT, 1, AUCTION_PRICE, 1);
     trade
         .getBuyer()
         .setOrder(8, earlyBuyerId, 0)
@@ -125,7 +125,7 @@ class AuctionFillTest {
       sellerIds[index] = acceptOrder(2, "sell-" + index, Side.SELL, 30 + index, 2);
     }
     long firstSequence = replica.history.getLastSequence() + 1;
-    Trade trade = new Trade();
+    MatchedTrade trade = new MatchedTrade();
     for (int index = 0; index < SELLER_COUNT; index++) {
       trade.setTerms(INSTRUMENT, replica.history.getFillCount() + 1, AUCTION_PRICE, 2);
       trade

@@ -4,8 +4,8 @@ import com.rivanne.history.EventRecorder;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.FillListener;
 import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.MatchedTrade;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.Trade;
 import com.rivanne.settlement.ShardEpochs;
 
 /**
@@ -17,8 +17,8 @@ final class TradeRecorder implements FillListener {
   private final EventRecorder recorder;
   private final ShardEpochs epochs;
   private final ExposureTracker exposures;
-  private final Trade.Party passive = new Trade.Party();
-  private final Trade trade = new Trade();
+  private final MatchedTrade.Party passive = new MatchedTrade.Party();
+  private final MatchedTrade trade = new MatchedTrade();
 
   TradeRecorder(
       OrderStore orders, ShardHistory history, ShardEpochs epochs, ExposureTracker exposures) {

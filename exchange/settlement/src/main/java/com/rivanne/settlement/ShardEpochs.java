@@ -7,7 +7,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.Limits;
-import com.rivanne.protocol.Trade;
+import com.rivanne.protocol.MatchedTrade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,7 +128,7 @@ public final class ShardEpochs {
   }
 
   /** Adds {@code trade} to the open epoch. */
-  public void addTrade(Trade trade) {
+  public void addTrade(MatchedTrade trade) {
     addFill(
         trade.getInstrumentId(),
         trade.getBuyer().getFirm(),

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Limits;
-import com.rivanne.protocol.Trade;
+import com.rivanne.protocol.MatchedTrade;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -17,7 +17,7 @@ class ShardEpochsTest {
 
   @Test
   void shouldSettleATradeWithoutAnAggressorFromItsBuyerAndSeller() {
-    Trade trade = new Trade().setTerms(3, 1, 100, 5);
+    MatchedTrade trade = new MatchedTrade().setTerms(3, 1, 100, 5);
     trade.getBuyer().setOrder(1, 1024, 0);
     trade.getSeller().setOrder(2, 2048, 0);
     ShardEpochs expected = new ShardEpochs();

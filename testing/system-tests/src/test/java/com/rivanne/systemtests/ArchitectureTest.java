@@ -7,7 +7,9 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.nio.file.Files;
@@ -223,6 +225,21 @@ class ArchitectureTest {
   @Test
   void shouldHaveNoMutableStaticFieldInDeterministicCode() {
     fields().that().areStatic().should().beFinal().check(DETERMINISTIC);
+  }
+
+  /** A firm's program may import both packages with a wildcard. */
+  @Test
+  void shouldShareNoClassNameBetweenTheClientAndTheProtocol() {
+    assertThat(listClassNames("com.rivanne.client"))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(listClassNames("com.rivanne.protocol"));
+  }
+
+  private static List<String> listClassNames(String packageName) {
+    return PRODUCT.getPackage(packageName).getClasses().stream()
+        .filter(type -> type.isTopLevelClass() && type.getModifiers().contains(JavaModifier.PUBLIC))
+        .map(JavaClass::getSimpleName)
+        .toList();
   }
 
   private static List<Path> listModules() throws Exception {

@@ -45,9 +45,7 @@ class StoredClusterTest extends UpFixture {
       String command = answer.command();
       // Earlier releases called this result rejected, although the request had been executed.
       String expected =
-          answer
-              .stdout()
-              .replace("rejected,trading_day_archived", "unknown,trading_day_archived");
+          answer.stdout().replace("rejected,trading_day_archived", "unknown,trading_day_archived");
       if (command.startsWith("replay CLUSTER/new.csv") && isBeforeClusterVersion4(version)) {
         // An upgrade step: firm 2 sells 50 at 8.25 to higher bids, above its stored limit of 500.
         assertThat(runRecordedCommand("controls")).contains("max_order_value,,2,500.0000,all");

@@ -6,11 +6,11 @@ import com.rivanne.collections.RecordPool;
 import com.rivanne.matching.table.HashIndex;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.MatchedTrade;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
-import com.rivanne.protocol.Trade;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -282,7 +282,7 @@ public final class OrderStore {
   }
 
   /** Copies the current state of {@code order} to {@code party}. */
-  public void loadParty(int order, Trade.Party party) {
+  public void loadParty(int order, MatchedTrade.Party party) {
     long[] page = records.getPage(order);
     int offset = getOffset(order);
     party.setOrder(

@@ -1,7 +1,7 @@
 package com.rivanne.protocol;
 
 /** A reusable holder of one trade between two resting orders. Not thread-safe. */
-public final class Trade {
+public final class MatchedTrade {
   private final Party buyer = new Party();
   private final Party seller = new Party();
   private int instrumentId;
@@ -42,7 +42,8 @@ public final class Trade {
   }
 
   /** Sets all but the parties. {@code newSequence} counts within the instrument. */
-  public Trade setTerms(int newInstrumentId, long newSequence, long newPrice, long newQuantity) {
+  public MatchedTrade setTerms(
+      int newInstrumentId, long newSequence, long newPrice, long newQuantity) {
     instrumentId = newInstrumentId;
     sequence = newSequence;
     price = newPrice;
