@@ -94,15 +94,21 @@ public final class IdWords {
   }
 
   void writeSuffix(long word, int prefixLength, ByteWriter target) {
+    writeCharacters(texts, getOffset(word), prefixLength, getLength(word), target);
+  }
+
+  /** Appends the characters after a prefix of the text whose words start at {@code offset}. */
+  static void writeCharacters(
+      long[] texts, int offset, int prefixLength, int length, ByteWriter target) {
     target.ensureWritable(ClientOrderId.MAX_LENGTH + Long.BYTES);
-    int start = target.reserveBytes(getLength(word) - prefixLength);
+    int start = target.reserveBytes(length - prefixLength);
     byte[] bytes = target.getArray();
     int firstIndex = prefixLength / Long.BYTES;
     int skippedCount = prefixLength % Long.BYTES;
     // The first store drops the prefix's end, and each later one overwrites the padding.
-    for (int index = firstIndex; index * Long.BYTES < getLength(word); index++) {
+    for (int index = firstIndex; index * Long.BYTES < length; index++) {
       LittleEndian.putLong(
-          bytes, start, texts[getOffset(word) + index] >>> (skippedCount * Byte.SIZE));
+          bytes, start, texts[offset + index] >>> (skippedCount * Byte.SIZE));
       start += Long.BYTES - skippedCount;
       skippedCount = 0;
     }

@@ -7,6 +7,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.ClientOrderId;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -81,9 +82,9 @@ class PrefixCodecTest {
   @ParameterizedTest
   @CsvSource({
     "0000, numeric client order ID 0 is not positive",
-    "412878, prefix length 40 and suffix length 1 exceed the 40 characters of a client order ID",
-    "4000, client order ID length 0 is outside 1..40",
-    "410478, client order ID has the unprintable byte 0"
+    "412878, prefix length 40 plus suffix length 1 is outside 1..40",
+    "4000, prefix length 0 plus suffix length 0 is outside 1..40",
+    "29, prefix length 0 plus suffix length 41 is outside 1..40"
   })
   void shouldRefuseMalformedBytes(String hex, String expectedMessage) {
     ClientOrderId.of("abc").copyTextWords(base, BASE_OFFSET);
@@ -97,11 +98,17 @@ class PrefixCodecTest {
   private byte[] assertRoundTrip(ClientOrderId id) {
     ByteWriter encoded = new ByteWriter();
     codec.writeId(id, base, BASE_OFFSET, encoded);
-    ByteReader source = new ByteReader(encoded.toByteArray());
-    ClientOrderId decoded = new ClientOrderId();
-    new PrefixCodec().readId(source, base, BASE_OFFSET, decoded);
-    assertThat(decoded).isEqualTo(id);
-    assertThat(source.hasRemaining()).isFalse();
+    // Near an end of its array, the suffix is read from a copy.
+    for (int margin : new int[] {0, 7, ClientOrderId.MAX_LENGTH}) {
+      byte[] bytes = new byte[encoded.getLength() + 2 * margin];
+      Arrays.fill(bytes, (byte) '?');
+      System.arraycopy(encoded.getArray(), 0, bytes, margin, encoded.getLength());
+      ByteReader source = new ByteReader(bytes, margin, encoded.getLength());
+      ClientOrderId decoded = new ClientOrderId();
+      codec.readId(source, base, BASE_OFFSET, decoded);
+      assertThat(decoded).isEqualTo(id);
+      assertThat(source.hasRemaining()).isFalse();
+    }
     return encoded.toByteArray();
   }
 }
