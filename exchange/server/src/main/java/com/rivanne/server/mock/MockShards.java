@@ -16,12 +16,12 @@ public final class MockShards {
   private final LedgerProgress progress;
 
   /** {@code fillsPerEpoch} is the sum over all shards, and must give each of them some. */
-  public MockShards(ClusterConfig config, int fillsPerEpoch, LedgerProgress progress) {
+  public MockShards(ClusterConfig config, int fillsPerEpoch, FillSkew skew, LedgerProgress progress) {
     this.config = config;
     this.progress = progress;
     // Every process must draw the same fills.
     var random = new SplittableRandom(config.clusterId().hashCode());
-    deltas = RepeatedDelta.generateDeltas(config, fillsPerEpoch, random);
+    deltas = RepeatedDelta.generateDeltas(config, fillsPerEpoch, skew, random);
   }
 
   /** Answers the ledger on {@code host} as the replicas of {@code node} would. */

@@ -15,24 +15,21 @@ import java.util.stream.Stream;
 
 /** The netted fills that one mock shard contributes to every epoch. */
 record RepeatedDelta(int fillCount, long digest, byte[] rows) {
-  private static final double FIRM_SKEW = 0.7;
-  private static final double INSTRUMENT_SKEW = 0.5;
-
   /** Draws the {@code fillCount} fills of one epoch, and returns the delta of each shard. */
   static List<RepeatedDelta> generateDeltas(
-      ClusterConfig cluster, int fillCount, RandomGenerator random) {
+      ClusterConfig cluster, int fillCount, FillSkew skew, RandomGenerator random) {
     List<ShardEpochs> shards =
         Stream.generate(ShardEpochs::new).limit(cluster.getShardCount()).toList();
     List<InstrumentConfig> instruments = cluster.instruments();
     for (int count = 0; count < fillCount; count++) {
       InstrumentConfig instrument =
-          instruments.get(drawRank(instruments.size(), INSTRUMENT_SKEW, random));
+          instruments.get(drawRank(instruments.size(), skew.instrumentSkew(), random));
       shards
           .get(instrument.shard())
           .addFill(
               instrument.id(),
-              1 + drawRank(cluster.firmCount(), FIRM_SKEW, random),
-              1 + drawRank(cluster.firmCount(), FIRM_SKEW, random),
+              1 + drawRank(cluster.firmCount(), skew.firmSkew(), random),
+              1 + drawRank(cluster.firmCount(), skew.firmSkew(), random),
               random.nextLong(100_000, 2_000_000),
               random.nextLong(1, 300));
     }

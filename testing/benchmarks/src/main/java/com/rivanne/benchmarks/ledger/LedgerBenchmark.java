@@ -6,6 +6,7 @@ import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileResolver;
 import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.console.FatalErrors;
+import com.rivanne.server.mock.FillSkew;
 import com.rivanne.server.mock.LedgerProgress;
 import com.rivanne.server.mock.LedgerProgress.Sample;
 import com.rivanne.server.mock.MockShards;
@@ -31,7 +32,7 @@ public final class LedgerBenchmark {
     int fillsPerEpoch = Integer.parseInt(arguments[1]) / EPOCHS_PER_SECOND;
     ClusterFileResolver resolver = new ClusterFileResolver(directory);
     LedgerProgress progress = new LedgerProgress(0);
-    var shards = new MockShards(resolver.getConfig(), fillsPerEpoch, progress);
+    var shards = new MockShards(resolver.getConfig(), fillsPerEpoch, FillSkew.UNIFORM, progress);
     for (NodeConfig node : resolver.getDeployment().selectLocalNodes(List.of())) {
       if (node.role() == Role.MATCHING) {
         shards.startNode(createHost(directory, resolver, node), node);

@@ -7,6 +7,7 @@ import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.gateway.ledger.LedgerPoller;
 import com.rivanne.node.NodeSettings;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.server.mock.FillSkew;
 import com.rivanne.server.mock.LedgerProgress;
 import com.rivanne.server.mock.MockShards;
 import com.rivanne.settlement.LedgerConfig;
@@ -69,7 +70,7 @@ final class LedgerWarmUp {
             SHARD_COUNT,
             INSTRUMENT_COUNT);
     var shards =
-        new MockShards(config, round.fillsPerEpoch(), new LedgerProgress(round.minLagEpochs()));
+        new MockShards(config, round.fillsPerEpoch(), FillSkew.MODERATE, new LedgerProgress(round.minLagEpochs()));
     CompletableFuture<Boolean> end = new CompletableFuture<>();
     try (var hosts = new PrivateHosts(directory, config, false, end::completeExceptionally)) {
       hosts.startHosts();
