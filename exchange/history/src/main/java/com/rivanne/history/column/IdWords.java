@@ -107,8 +107,7 @@ public final class IdWords {
     int skippedCount = prefixLength % Long.BYTES;
     // The first store drops the prefix's end, and each later one overwrites the padding.
     for (int index = firstIndex; index * Long.BYTES < length; index++) {
-      LittleEndian.putLong(
-          bytes, start, texts[offset + index] >>> (skippedCount * Byte.SIZE));
+      LittleEndian.putLong(bytes, start, texts[offset + index] >>> (skippedCount * Byte.SIZE));
       start += Long.BYTES - skippedCount;
       skippedCount = 0;
     }

@@ -16,7 +16,8 @@ public final class MockShards {
   private final LedgerProgress progress;
 
   /** {@code fillsPerEpoch} is the sum over all shards, and must give each of them some. */
-  public MockShards(ClusterConfig config, int fillsPerEpoch, FillSkew skew, LedgerProgress progress) {
+  public MockShards(
+      ClusterConfig config, int fillsPerEpoch, FillSkew skew, LedgerProgress progress) {
     this.config = config;
     this.progress = progress;
     // Every process must draw the same fills.

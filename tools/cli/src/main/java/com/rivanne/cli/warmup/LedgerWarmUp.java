@@ -70,7 +70,11 @@ final class LedgerWarmUp {
             SHARD_COUNT,
             INSTRUMENT_COUNT);
     var shards =
-        new MockShards(config, round.fillsPerEpoch(), FillSkew.MODERATE, new LedgerProgress(round.minLagEpochs()));
+        new MockShards(
+            config,
+            round.fillsPerEpoch(),
+            FillSkew.MODERATE,
+            new LedgerProgress(round.minLagEpochs()));
     CompletableFuture<Boolean> end = new CompletableFuture<>();
     try (var hosts = new PrivateHosts(directory, config, false, end::completeExceptionally)) {
       hosts.startHosts();
