@@ -244,6 +244,20 @@ class EntryBuilderTest {
   }
 
   @Test
+  void shouldNotAnswerADraftedRetryFromAStoredUseOfAnEarlierDay() {
+    Result earlierResult = submitStoredOrders().get(1);
+    shard.applyEntry(ShardEntries.encodeSealEpoch(1, 0, new DaySchedule(1, 1, 0)));
+    Result result = shard.submitRequest(createTradingOrder(1, -2).setTradingDay(2));
+    EntryDraft draft =
+        releaseDraft(List.of(createTradingOrder(1, -2).setTradingDay(2, DaySource.SESSION)));
+
+    draft.prepareEntries();
+
+    assertThat(result).isNotEqualTo(earlierResult);
+    assertThat(shard.applyOwnEntries(List.of(takeEntry(draft)))).containsExactly(result);
+  }
+
+  @Test
   void shouldReadNoClosedFileForADraftOfAStoppedShard() {
     submitStoredOrders();
     EntryDraft draft = releaseDraft(List.of(createTradingOrder(1, -2)));
