@@ -11,4 +11,5 @@
 - [Listing live orders](order-list.md)
 - [Packed event blocks](packed-blocks.md)
 - [Packing history once, or lazily](packing-once.md)
+- [Relative IDs in the log and the spans, and what limits uniform firms](relative-ids.md)
 - [Loading the blocks of a retry storm](retry-storms.md)
