@@ -47,11 +47,62 @@ The three replicas' state machines are about 28% of a request's CPU time, so thi
 **Wrong guess: "larger groups remove the cost without limits."** The profile's share fell from 5.2% to 2.4%, but the time did not, because the stores to the larger buffer missed the cache
 and were charged to other code.
 
-With limits, about half of the cost is the count's visit of each firm that has changed. The next step is to report a change only above about L/4096, and exactly only for the firms with a published total or a request.
-
 Three runs on 16 CPUs with all firms limited had a settlement p99 of 33 to 62 s. A machine of that size does not warm up, 13 CPUs were pinned, and the ledger
 nodes, followers too, got almost no CPU beside the compilers and the profiler. With a warm-up, fewer loops and 300,000 requests/s it was 133 ms. No run without limits was made for comparison.
 The warm-up now sets and lifts limits, since a first limit would otherwise [deoptimize](../performance/deoptimization.md) the order path. Its gain was not measured.
+
+## Tolerances
+
+`LIMITED_FIRMS` in the `Shard` benchmark is `open` with limits and a count after each seal. On the Xeon a random cache miss cost about 30 ns even in a loop of loads, and a firm had three rounds of them
+in each epoch: its order, the pass over the fills, and the count. One build's ratio in `BuildComparison` varied by 0.1 and more between runs, so each step was judged by the credit code's samples in one profile,
+as a share of a request without it.
+
+| Step | No limit | All firms limited |
+|---|---|---|
+| Before | About 2% | About 27% |
+| Fills are read from the epoch's buffer; an order uses one aligned line | 3% | About 26% |
+| The sums are preloaded sequentially, and the records in ascending order | 2% | 24% |
+| **A count visits only the firms that have passed a step; the fills touch only the sums** | About 1.5% | 13% |
+
+**Wrong guess: "a better layout makes exact reports cheap enough."** The second and third rows kept every report exact, and gained almost nothing. They are in no commit.
+Deriving the reports from a log of changes on the leader alone was estimated to cost as much as the last row, and was not built.
+
+The bound needed no change, because its proof uses only reported amounts. `credit.pml` now omits changes at random. Exact decisions needed more:
+
+| Problem | Option | Verdict |
+|---|---|---|
+| The ledger's sum is off by up to L/64 | Accept that error | An order for exactly the remaining credit could be rejected |
+| | Every count is exact while any firm is near a limit | In a real venue some firm always is |
+| | **A count names the firms that must be exact** | It serves first totals, requests and `firm usage` alike |
+| A request within the error of the limit | Publish an optimistic total, and wait for the retry | 500 ms instead of 250 |
+| | **The shard repeats the request with the exact report** | One count more, only for such an order |
+| A first total waits one count for exact sums | **Publishing starts two caps and two errors below the limit** | With 64 shards that is at 84% instead of 94%. A cap above L/3, the default below 12 shards, has no tolerance and gains nothing. |
+
+The gain needs orders well below L/8192. A firm with larger ones, or above 84% of a limit, costs what it did before.
+
+These are mean times of three alternating runs, against a build without any sums, which took 795 to 834 ns.
+
+| Build | No limit | All firms limited |
+|---|---|---|
+| Before | 0.985, 0.972, 1.040 | 1.27, 1.34, 1.19 |
+| After | 1.013, 1.021, 1.039 | 1.14, 1.24, 1.12 |
+
+So the gain without limits is below what this resolves. On an EPYC with 32 cores, `scripts/measure-features` ran at 3M/s for 15 s with `ef317219`, in this order. All runs were verified.
+
+| Mode | Steal, s | Ack p99, ms | Refused | Mean busy share of the matching loops |
+|---|---|---|---|---|
+| `plain` | 192 | 6,095 | 200,628 | 79% |
+| `credit` | 51 | 3,588 | 0 | 80% |
+| `credit` | 27 | 688 | 0 | 83% |
+| `plain` | 31 | 94 | 0 | 75% |
+
+The target of 5% is not shown. The two calm runs differ by 12% in busy time, but so do the ledger's followers by about 20%, which have no part in a count. Of the 13% that remain in the state machine, 4 are the order's
+one cache miss, 3 the pass over the fills, and 6 the valuation and the updates. Only sharing that cache line with other state of the firm, such as its highest ID, would remove the miss.
+
+## Checks
+
+After the faults of a run, the simulator has each limited firm send one share more than its remaining credit, which must be rejected, and then exactly that credit, which must be accepted.
+A rule for the orders during faults was dropped: stale totals and reservations make its sound form too weak to fail. 300 seeds passed, and the mutant `credit-rejected-within-limit` fails.
 
 ## Overshoot and refusals
 

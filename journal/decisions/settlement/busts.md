@@ -26,8 +26,8 @@ topic as a new fill, and no index finds a fill by instrument and sequence. Nothi
 | The last unbusted trade | Search at the close | Reads files in the apply path |
 | | **Each bust stores the price of the fill before it** | The close follows a run of busts in the table. No order of concurrent busts changes the result. |
 
-A FIX report must state the order's totals, and passive fills are not indexed. So the event also records each order's open quantity. That scans the shard's resting orders twice,
-because they have no index by order ID.
+A FIX report must state the order's totals, and passive fills are not indexed. So the event also records each order's open quantity. That scans the shard's resting orders,
+because they have no index by order ID. The scan yields the loop after each 65,536. A lookup by client order ID would miss an order that was replaced since.
 
 ## Finding the fill
 
