@@ -49,7 +49,7 @@ final class AuctionOperator {
     this.cluster = cluster;
     this.reservedInstrumentIds = reservedInstrumentIds;
     choices = run.createChoices();
-    session = new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
+    session = cluster.openOperatorSession();
     timeout = choices.drawDuration(400, 4000);
   }
 

@@ -31,7 +31,7 @@ final class BustOperator {
   BustOperator(RunContext run, SimulatedCluster cluster) {
     this.run = run;
     choices = run.createChoices();
-    session = new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
+    session = cluster.openOperatorSession();
     timeout = choices.drawDuration(400, 4000);
   }
 

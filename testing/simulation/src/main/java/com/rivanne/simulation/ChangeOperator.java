@@ -48,7 +48,7 @@ final class ChangeOperator {
     this.cluster = cluster;
     this.reservedInstrumentIds = reservedInstrumentIds;
     choices = run.createChoices();
-    session = new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
+    session = cluster.openOperatorSession();
     timeout = choices.drawDuration(400, 4000);
     client = new ChangeClient(session, timeout);
   }

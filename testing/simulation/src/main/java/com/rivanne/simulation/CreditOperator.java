@@ -4,7 +4,6 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
 import com.rivanne.cluster.ledger.CreditResponse;
-import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.CreditClient;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.FirmExposure;
@@ -50,8 +49,7 @@ final class CreditOperator {
     this.run = run;
     this.cluster = cluster;
     choices = run.createChoices();
-    var session =
-        new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
+    var session = cluster.openOperatorSession();
     venue = new VenueControls(session, choices.drawDuration(1000, 4000));
     // The last orders of a run are those of firm 1, and must be accepted.
     int lastFirm = choices.drawInt(2, cluster.getConfig().firmCount());

@@ -76,7 +76,7 @@ record RecoveryChecks(
   }
 
   private OperatorSession openOperatorSession() {
-    return new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
+    return cluster.openOperatorSession();
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {

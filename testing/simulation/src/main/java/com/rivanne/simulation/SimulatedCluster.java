@@ -7,6 +7,7 @@ import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.status.GroupStatus;
+import com.rivanne.operator.OperatorSession;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
@@ -196,5 +197,10 @@ final class SimulatedCluster {
       String name = role.getLabel() + "-" + nodes.size();
       nodes.add(new NodeConfig(nodes.size(), name, role, choices.drawInt(1, maxLoopCount)));
     }
+  }
+
+  /** Returns the session of an operator on a new host. */
+  OperatorSession openOperatorSession() {
+    return new OperatorSession(this::getConfig, startClientHost().getEventLoop(0));
   }
 }

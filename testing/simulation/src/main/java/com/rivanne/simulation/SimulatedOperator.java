@@ -9,7 +9,6 @@ import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
-import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.FirmSet;
@@ -79,8 +78,7 @@ final class SimulatedOperator {
     this.run = run;
     this.cluster = cluster;
     choices = run.createChoices();
-    var session =
-        new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
+    var session = cluster.openOperatorSession();
     venue = new VenueControls(session, choices.drawDuration(400, 4000));
     auctions = new AuctionOperator(run, cluster, reservedInstrumentIds);
     busts = new BustOperator(run, cluster);

@@ -55,7 +55,7 @@ final class Scenario {
     run = new RunContext(new Simulator(seed), new History(), new Coverage(), _ -> {});
     cluster = new SimulatedCluster(run);
     choices = run.createChoices();
-    operator = new OperatorSession(cluster::getConfig, cluster.startClientHost().getEventLoop(0));
+    operator = cluster.openOperatorSession();
     workload = new Workload(run, cluster);
     cluster.getNodes().forEach(SimulatedNode::restartProcess);
     waitUntilUp();
