@@ -22,3 +22,10 @@ A model that wrote none of these changes read the removed and altered lines from
 | `EndedIdCacheTest` | As strict. The day left the key, because a change of days empties the cache. |
 | `NettingTest.shouldBoundChunks` | **Looser:** it bounds a chunk's rows, as the code now does, and no longer its bytes. |
 | Other settlement tests, `settlement.pml` | As strict. The model has no diverging replica; `SettlementFaultTest` has one. |
+
+Two more changed later, and have had no independent review.
+
+| Check | Change |
+|---|---|
+| `SuccessorTest` | Also waits until the copy has passed its check. Its limits and assertions are the same. |
+| `MixedBuildsTest` | Alters the state of a follower instead of the preferred leader, and asserts that it does not lead. Standby connections changed the random draws of its seed, and the altered replica then led and gave clients its own reports, as the manual says it may. Of seeds 1 to 8, only that one had it lead, and failed. All eight pass now. |

@@ -28,4 +28,4 @@ The bursts of 90 s at `4c1feca8` are in the [previous entry](order-path-stages.m
   branches, and `--duration` shortens the phase before the burst.
 - Matching loops are 75 to 95% busy in every flow that misses, and gateway loops about 70% with work that yields. A layout of 18 matching, 4 gateway and 5 load loops is untried.
 - A hot shard that is seconds behind searches for the orders of late cancels, also on its followers, and then serves a fraction of its capacity.
-- `SuccessorTest` has twice timed out on a saturated machine while it waited for a copied process to exit. It now prints both processes' logs.
+- `SuccessorTest` has twice timed out on a saturated machine while it waited for a copied process to exit. It now prints both processes' logs; see [the probable cause](../bugs/consensus/both-processes-exit.md#the-timeouts-of-successortest).

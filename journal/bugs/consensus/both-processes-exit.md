@@ -21,3 +21,11 @@ An announcement of the killed process that arrived late would explain the latter
   that all groups share. The highest process then never exits, and a dead one ends nobody.
 
 The open question is liveness: the two outbid each other until the proof arrives, and it must arrive although they contend for their peers' connections.
+
+## The timeouts of `SuccessorTest`
+
+That test twice timed out on a saturated machine while it waited for the copy to be superseded, and its logs were not kept. **It was not reproduced:** 4 runs on two saturated CPUs passed, and in 53
+repeats of the contention alone the copy was superseded every time, and the successor kept running. So the test does not seem to show the bug above: its copy reaches one peer, and never announces a boot.
+
+Reading found a race in the test. It started the successor once the peer's last event was `peer_connected`. The peer logs such events once a second and asynchronously, and the stopped process had only just connected. So
+its event could appear after the test had accepted an older `peer_lost`. Both processes then start together, and the copy can exit at its check with another message. The test now also waits until the copy has passed that check.

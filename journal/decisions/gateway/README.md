@@ -10,4 +10,4 @@
 - [Balancing sessions, and the edge under overload](session-balancing.md)
 - [Catching up after sessions move](shared-report-scans.md)
 - [A gateway that pauses and resumes](silent-gateways.md)
-- [Standby connections](standby-connections.md): a busy session keeps a connection to its next gateway, so a failover needs no handshake
+- [Standby connections](standby-connections.md)

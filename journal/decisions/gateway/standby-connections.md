@@ -47,3 +47,27 @@ A JVM with a socket and a touched heap, killed on an idle CPU, two runs each:
 
 So a gateway's memory explains about 30 ms. I infer that the rest is the wait of its dying threads for a shared CPU. A second process that holds the sockets and watches the first could save
 some of that, and was not built.
+
+## The return of a cold gateway
+
+Sessions returned at random times within 5 s, so one with 9% of the requests could be the first to meet interpreted code. A session of 1,000 requests/s or more now waits 2 s longer for each doubling of its rate.
+This was not measured by itself. A warm-up before the gateway accepts logons was not built: it takes over 14 s, and the other gateways may fail meanwhile.
+
+## Results
+
+One run each, with the probes. All were verified. Times are milliseconds, and a p99 is that of the requests scheduled in one second.
+
+| Machine and rate | Fault | Close, median | Logon, median | p99 of that second and the next two | Unknown attempts | p99 at the return |
+|---|---|---|---|---|---|---|
+| 16 vCPUs, pinned, 800,000/s | One of two gateways | 129 | 144 | 270, 11, 13 | 53,826 | At most 63 |
+| 16 vCPUs, not pinned, 700,000/s | A zone | 95 | 118 | 440, 33, 13 | 23,957 | 72 to 217 for ten seconds |
+| 32 vCPUs, 3M/s | A zone | 128 | 155 | 449, 96, 17 | 128,929 | Up to 7,995, with 277,668 refused |
+
+At `7f23dd3e` the loss of a zone at 3M/s had 634 and 688 in the progress lines, which count by arrival, and 217,142 unknown attempts. **A failover in tens of milliseconds is missed.** The close now takes most of the time, and draining
+its backlog takes 200 to 500 ms more, while the matching nodes recompile the paths of duplicates and past reports.
+
+The run on 32 vCPUs had 319 s of steal. Steal was under 0.6 cores while the zone was down, rose to 6 to 10 cores in the second in which the restarted JVMs began to compile, and stayed there. The survivors' loops hardly waited in the guest's
+run queues, and the disk read and wrote less than 430 MB/s. So on that host the returning nodes seem to have taken the survivors' share of the host's CPUs, which no affinity inside the guest prevents. Other tenants are not excluded.
+
+Two more runs on that host, with 470 and 452 s of steal, say nothing. The cluster was 9 s behind before the gateway was killed. And one node dead with a second slow refused nothing, but the script
+injected the slow syncs 12 s late, for the last 1.4 s of the burst. **That fault therefore remains unmeasured at 3M/s.**
