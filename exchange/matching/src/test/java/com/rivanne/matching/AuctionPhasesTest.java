@@ -220,6 +220,25 @@ class AuctionPhasesTest {
     assertThat(shard.getState().getAuctions().hasUnfinishedStep()).isFalse();
   }
 
+  /** A shard gets only the latest step, so it can miss any number of them. */
+  @ParameterizedTest
+  @CsvSource({
+    "START_OPENING_AUCTION, AUCTION",
+    "START_TRADING, TRADING",
+    "START_CLOSING_AUCTION, AUCTION",
+    "CLOSE, CLOSED"
+  })
+  void shouldEnterThePhaseOfAStepAfterAnyEarlierStep(ScheduleAction action, TradingPhase phase) {
+    for (ScheduleAction earlierAction : ScheduleAction.values()) {
+      shard = new TestShard();
+      shard.applyCommand(new RunScheduleStep(1, earlierAction, 0));
+      shard.applyCommand(new RunScheduleStep(2, action, 0));
+      shard.advanceEpochs(1);
+
+      assertThat(shard.getStatus(0).phase()).as("after %s", earlierAction).isEqualTo(phase);
+    }
+  }
+
   @Test
   void shouldCloseThroughARunningAuctionAndListNewInstrumentsClosed() {
     offerAcrossTheRange();

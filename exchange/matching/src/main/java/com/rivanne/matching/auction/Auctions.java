@@ -241,11 +241,7 @@ public final class Auctions {
         }
         setClosed(market, false);
       }
-      case START_CLOSING_AUCTION -> {
-        if (!market.isClosed()) {
-          restartAuction(market, AuctionType.CLOSING);
-        }
-      }
+      case START_CLOSING_AUCTION -> restartAuction(market, AuctionType.CLOSING);
       case CLOSE -> {
         if (type != null) {
           scheduleEnd(market, AuctionType.CLOSING, step.randomEpochs());
