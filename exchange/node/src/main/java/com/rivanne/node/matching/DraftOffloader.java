@@ -26,8 +26,6 @@ final class DraftOffloader {
   private static final long HOT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
   // At the offloading rate. Fewer requests are not worth two hand-overs.
   private static final int MAX_DRAFTS_PER_SECOND = 2000;
-  // Bounds the time for which a draft keeps another loop from its shards: about 3 ms.
-  private static final int MAX_DRAFT_ENTRY_COUNT = 10;
   // A search delays all of a draft's streams. After a longer one, streams can be held again for
   // a multiple of its duration, so that one firm's cold retries delay the others only rarely.
   private static final long MAX_SEARCH_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -38,6 +36,7 @@ final class DraftOffloader {
   private final List<EventLoop> otherLoops;
   private final MatchingConfig config;
   private final int minDraftRequestCount;
+  private final DraftSizeLimit sizeLimit;
   private final BatchAdmission admission;
   private final EntryBuilder builder;
   private final BatchAdmission.Listener listener;
@@ -92,6 +91,7 @@ final class DraftOffloader {
     this.config = config;
     minDraftRequestCount =
         Math.max(2, config.minOffloadedRequestsPerSecond() / MAX_DRAFTS_PER_SECOND);
+    sizeLimit = new DraftSizeLimit(config.targetEntryBytes());
     this.admission = admission;
     this.listener = listener;
     this.preparedListener = preparedListener;
@@ -173,8 +173,7 @@ final class DraftOffloader {
     Draft draft = spareDrafts.isEmpty() ? new Draft(builder.createDraft()) : spareDrafts.pop();
     draft.entries.clear(config.targetEntryBytes());
     draft.channels.clear();
-    admission.fillDraft(
-        draft.entries, MAX_DRAFT_ENTRY_COUNT * config.targetEntryBytes(), draft.channels);
+    admission.fillDraft(draft.entries, sizeLimit.getMaxBytes(), draft.channels);
     draft.prepared = false;
     draft.openedBatchCount = 0;
     draft.unopenedRequestCount = draft.entries.getRecordCount();
@@ -266,6 +265,7 @@ final class DraftOffloader {
       return;
     }
     totalPreparationNs += durationNs;
+    sizeLimit.recordDraft(draft.entries.getByteCount(), durationNs);
     otherLoops.remove(preparingLoop);
     otherLoops.addFirst(preparingLoop);
     builder.acquireDraft();
