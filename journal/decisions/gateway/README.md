@@ -8,6 +8,7 @@
 - [A connection for each firm](many-connections.md)
 - [Each order keeps its grace period, and a node's delay does not count](period-of-each-order.md)
 - [Balancing sessions, and the edge under overload](session-balancing.md)
+- [The overload limit behind a saturated leader](saturated-leaders.md)
 - [Catching up after sessions move](shared-report-scans.md)
 - [A gateway that pauses and resumes](silent-gateways.md)
 - [Standby connections](standby-connections.md)

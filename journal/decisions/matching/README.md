@@ -9,6 +9,7 @@
 - [Rising IDs without index entries, and verdicts in the log](duplicate-verdicts.md)
 - [Ended IDs for each shard, and fewer hashes](ended-ids.md)
 - [The cost of late cancels to a hot leader](late-cancels.md)
+- [Late cancels at any age](late-cancels-at-any-age.md)
 - [Final rejections of unlisted firms and instruments](final-rejections.md)
 - [Admission for each entry, and references to requests in flight](grouped-admission.md)
 - [A search holds only its own stream](held-streams.md)
