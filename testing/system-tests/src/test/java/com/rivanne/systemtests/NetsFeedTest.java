@@ -159,6 +159,7 @@ class NetsFeedTest extends UpFixture {
     }
 
     commands.runInProcess("up").assertSuccess();
+    commands.assertAuditPasses();
     commands.runInProcess("day archive 1", directory.resolve("archives")).assertSuccess();
     String archivedPath = "/v1/nets?from_epoch=" + closeEpoch;
     Polling.waitUntil("the day is gone", () -> api.sendGet(archivedPath).statusCode() == 410);
