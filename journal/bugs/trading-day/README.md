@@ -15,6 +15,7 @@
 - [A retry got the rejection of another request](future-day-rejection-for-a-retry.md)
 - [Readers stalled on an idle shard after an archiving](idle-shard-after-an-archive.md)
 - [A late cancel or replace changed a later day's order](late-change-of-a-later-order.md)
+- [A shard that missed the open stayed closed during the closing auction](missed-open-skips-closing-auction.md)
 - [A committed close that `day` did not show](pending-day-close.md)
 - [A later day's rejection answered the retry of an archived order](rejection-given-to-an-archived-order.md)
 - [A request that was rejected for a future day executed later](rejection-of-a-future-day.md)

@@ -17,4 +17,10 @@ record RecordedAnswer(String command, String stdout) {
         .map(match -> new RecordedAnswer(match.group("command"), match.group("stdout")))
         .toList();
   }
+
+  /** Returns the command line that repeats {@code command}. By default, a list waits only 2 s. */
+  static String appendOptions(String command) {
+    boolean isList = command.matches("(instrument|auction) list.*");
+    return command + (isList ? " --timeout 120" : "") + " --format csv";
+  }
 }

@@ -90,7 +90,10 @@ class StoredBackupTest extends UpFixture {
         .isNotEmpty()
         .allSatisfy(
             answer ->
-                assertThat(commands.runInProcess(answer.command() + " --format csv").stdout())
+                assertThat(
+                        commands
+                            .runInProcess(RecordedAnswer.appendOptions(answer.command()))
+                            .stdout())
                     .isEqualTo(answer.stdout()));
   }
 

@@ -101,13 +101,8 @@ class StoredClusterTest extends UpFixture {
   }
 
   private String runRecordedCommand(String command) {
-    // By default, a list waits only 2 s for a shard.
-    String options =
-        command.matches("(instrument|auction) list.*")
-            ? " --timeout 120 --format csv"
-            : " --format csv";
     List<String> words =
-        Stream.of(command.concat(options).split(" ", -1))
+        Stream.of(RecordedAnswer.appendOptions(command).split(" ", -1))
             .map(word -> word.replace("CLUSTER", commands.clusterDirectory().toString()))
             .toList();
     CommandOutput output =
