@@ -3,6 +3,7 @@ package com.rivanne.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.rivanne.configuration.Address;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.Deployment;
@@ -86,7 +87,9 @@ class SuccessorTest extends UpFixture {
     try {
       launchNode(old);
       // The peer logs its events late, so the next one can still be about the stopped process.
-      Polling.waitUntil("the copy has passed the check", () -> isMetricsPortOpen(old));
+      // The copy opens its metrics port once the peers have reached no other process.
+      Address metrics = readAddresses(old).listeners().get(Listener.METRICS).listen();
+      Polling.waitUntil("the copy has passed the check", () -> isPortOpen(metrics));
       waitForPeerEvent(current, "peer_connected");
       successor = launchNode(current);
 
@@ -133,11 +136,8 @@ class SuccessorTest extends UpFixture {
         line -> line.contains(event));
   }
 
-  /** A node opens that port once its peers have reached no other process. */
-  private static boolean isMetricsPortOpen(ClusterDirectory directory) {
-    try (var socket = new Socket()) {
-      socket.connect(
-          readAddresses(directory).listeners().get(Listener.METRICS).listen().toSocketAddress());
+  private static boolean isPortOpen(Address address) {
+    try (var _ = new Socket(address.host(), address.port())) {
       return true;
     } catch (IOException _) {
       return false;
