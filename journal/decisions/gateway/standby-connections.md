@@ -71,3 +71,4 @@ run queues, and the disk read and wrote less than 430 MB/s. So on that host the 
 
 Two more runs on that host, with 470 and 452 s of steal, say nothing. The cluster was 9 s behind before the gateway was killed. And one node dead with a second slow refused nothing, but the script
 injected the slow syncs 12 s late, for the last 1.4 s of the burst. **That fault therefore remains unmeasured at 3M/s.**
+At 800,000/s on 16 vCPUs it refused nothing, had a p99 of 202 to 373 ms, and 17 ms from 0.4 s after its end. That run was up to 4.6 s behind from the start of the burst, before any fault, for a cause that I did not find.
