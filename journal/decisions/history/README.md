@@ -13,3 +13,4 @@
 - [Packing history once, or lazily](packing-once.md)
 - [Relative IDs in the log and the spans, and what limits uniform firms](relative-ids.md)
 - [Loading the blocks of a retry storm](retry-storms.md)
+- [Unordered IDs on a hot leader](unordered-ids.md)
