@@ -45,7 +45,7 @@ The benchmark's figures explain 15 of the 29 B between that one and the new.
 
 ## What stands in the way
 
-The 15 matching loops worked for 13.4 to 14.1 cores in every slice of 2 s, and no frame's share moved by more than 1.1 points between slices. So the flow
+The 15 matching loops worked for 13.4 to 14.1 cores in every slice of 2 s from about the fifth second, where the profile began, and no frame's share moved by more than 1.1 points between slices. So the flow
 is at the loops' capacity. Their work, in percent:
 
 | Sockets and TLS | The book | Rising IDs, with 4 for spans | The leader's admission | Packing blocks | Decoding rows |
@@ -53,7 +53,7 @@ is at the loops' capacity. Their work, in percent:
 | About 16 | About 13 in cache misses | 11 | 13 | 7 | 4 |
 
 Three replicas must apply a request in 5 µs of loop time, with the leader's and the sockets' work, and take about 4.6. `wide-books` took 4.2, and had a p99 of 116:
-82 to 288 ms from the second to the sixth second, and 11 to 28 afterwards. The profile began too late to explain those seconds.
+82 to 288 ms from the second to the sixth second, and 11 to 28 afterwards. Its profile misses most of those seconds.
 
 ## Preloading small stores
 
