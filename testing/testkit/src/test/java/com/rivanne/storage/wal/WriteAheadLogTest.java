@@ -216,6 +216,19 @@ class WriteAheadLogTest {
     assertThat(wal.getGroup(1).getEntries()).hasSize(1);
   }
 
+  /** Recovery evicts cached pages, but that is only advice to the kernel. */
+  @Test
+  void shouldNotReadABatchWhoseSyncFailedFromPagesThatStayCached() {
+    commitEntries(1, 1, 1);
+    disk.failNextSync();
+    assertThatThrownBy(() -> commitEntries(1, 2, 2)).isInstanceOf(StorageException.class);
+
+    disk.restoreImage(disk.captureImage());
+    openLog(CONFIG);
+
+    assertThat(wal.getGroup(1).getEntries()).hasSize(1);
+  }
+
   /** A failed sync is how this disk gets clean cached pages that differ from the device. */
   @Test
   void shouldRecoverFromTheDeviceIfThePageCacheHoldsAnEarlierStateOfTheLastBlocks() {
