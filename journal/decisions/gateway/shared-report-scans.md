@@ -60,3 +60,25 @@ finished 20 to 25 s after the burst. The last shard came at 9 MB/s, which is one
 gateway also fetched pages that the full session could not take. Its acknowledgements suffered too, with a p99 of up to
 15 s for the run. Earlier code had held 4M/s on other machines, so a regression is not excluded. Pages that grow
 while they are delivered whole are the next thing to try.
+
+## A third of 40,000 sessions
+
+When [a zone lost power](../../runs/separate-machines.md#a-zone-loses-power) at 3M/s, 13,000 sessions moved to 32 gateway loops, and later returned. Each matching node then spent two cores or more on
+scans. On two nodes they were still running when the load gave up, and 3.5% of the fills had not arrived.
+
+A quiet session's cursor is up to 2 s old, and the last sessions moved 8 s after the loss. The busiest shard makes about a million sequences a second, while a page covered one scan of 262,144 and then
+needed a round trip. Cursors that were further apart advanced in turn, and never met. Once the backlog of 2 MiB had overflowed, each had to reach the moving head by itself. This is inferred from the code and the
+threads' CPU time.
+
+| Option | Outcome |
+|---|---|
+| A gateway postpones a turn while other cursors trail it | **A wrong guess**, in `321fca76`. The scans of two shards did not end. Each loop still needed a round trip for each scan, and I think that their pages drifted apart on the leader. |
+| A page stays on the leader for up to 32 scans, and a gateway shares it among cursors within 8M sequences | **Chosen.** Both runs were verified, and in the first the scans ended about 16 s after the loss. |
+| The leader pauses only at the head, for seven times the pass and at most 500 ms | **Chosen**, in place of three times the last scan and at most 100 ms. Its gain alone was not measured. |
+| A planned move gets a fresh cursor first | Not built. It would shorten the range of a return from about 1.2 s to 0.2 s. |
+| Followers, or several workers, scan for one shard | Not built |
+
+Each option ran once, on other machines and with other changes, so these are no controlled comparisons.
+
+**Still open.** In the second run with the chosen options, one shard's scans went on for 37 s after the schedule. Its one worker was saturated and sent 26 MB/s, about a million reports a second.
+That is little more than the shard makes at 3M/s. The last two options, and a larger backlog for a busy shard, are the next things to try.
