@@ -26,4 +26,5 @@
 - [A stalled history worker and a follower that saved space stopped settlement](stalled-worker-beside-a-full-follower.md)
 - [One full disk failed every topology command](topology-change-with-a-full-disk.md)
 - [A replica that moved away left `snapshot.unowned` behind](unowned-snapshot-after-a-move.md)
+- [An intact log was set aside after a failed sync and a later power loss](unsynced-segment-length.md)
 - [A payload read as a WAL batch header](wal-payload-as-header.md)

@@ -167,6 +167,18 @@ final class SegmentReader implements AutoCloseable {
     writeBlocks(batch.position(), file.readBytes(batch.position(), length));
   }
 
+  /**
+   * Makes the length of the file durable if it exceeds that of the segment, by overwriting its last
+   * block. No block from {@code endPosition} on may hold live data.
+   */
+  void persistExtension(long endPosition) {
+    long length = file.getLength();
+    long position = files.alignToBlock(length) - files.getBlockBytes();
+    if (length > segment.length() && position >= endPosition) {
+      writeBlocks(position, new byte[files.getBlockBytes()]);
+    }
+  }
+
   private void writeBlocks(long position, byte[] blocks) {
     try (StorageFile target = files.openForWriting(segment)) {
       target.write(position, blocks, 0, blocks.length);

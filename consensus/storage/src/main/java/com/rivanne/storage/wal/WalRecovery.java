@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If a sync fails meanwhile, it leaves the file {@code wal/sync-failed}, and the next start
  * writes the last batch again.
+ *
+ * <p>A batch whose sync failed may have extended the segment for the next batch, to a length that
+ * no later sync stores. Recovery makes that length durable, because a header names it when the
+ * segment is reused, and a shorter file is damage.
  */
 final class WalRecovery {
   private final SegmentFiles files;
@@ -138,6 +142,9 @@ final class WalRecovery {
     }
     tail = lastBatch.next();
     removeSpare(tail.segment());
+    try (SegmentReader reader = new SegmentReader(files, tail.segment())) {
+      reader.persistExtension(tail.position());
+    }
   }
 
   /** Visits the consecutive batches at the start of {@code segment} and returns the last. */
