@@ -46,6 +46,9 @@ Three pairs served 328,000, 276,000 and 343,000/s before, and 345,000, 300,000 a
 The best seconds rose from 570,000/s to about 800,000/s. While the screener was slow, probably because it was not compiled, it took 3 to 4 µs and limited the shard, whose loop was half idle.
 Two runs on 32 cores timed out with over 2,400 s of steal. So the new rule that 55% for applying and admission make a leader hot is not measured there.
 
+**That rule was then removed**; `482ce673` has it. In one pair of 20 s at 3M/s on 32 cores, `wide-books` had a p99 of 3,178 ms with it and 98 ms without, at 20 and 24 s of steal. `resends` served 2.67M/s with it
+and 2.05M/s without, and missed its target either way. Each run had its own seed, so one pair is weak evidence, but the three earlier runs of `wide-books` without the rule had 91 to 293 ms.
+
 ## A range that a firm stretched
 
 A second `open` on one cluster of 12 matching machines served 2.5M/s, and a third 1.8M/s, with 65% of the loops in searches for rising IDs. The first random IDs of a firm

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Lets the node's other event loops prepare a hot leader's entries, one {@link EntryDraft} at a
@@ -45,7 +44,6 @@ final class DraftOffloader {
   private final ArrayDeque<Draft> drafts = new ArrayDeque<>();
   private final ArrayDeque<Draft> spareDrafts = new ArrayDeque<>();
 
-  private long totalPreparationNs;
   private long sampleStartNs;
   private LeaderLoad sampledLoad = LeaderLoad.NONE;
   private long hotEndNs;
@@ -120,19 +118,14 @@ final class DraftOffloader {
     return requestCount;
   }
 
-  /** Returns the time that other loops have spent on the drafts that are back. */
-  long getPreparationNs() {
-    return totalPreparationNs;
-  }
-
-  /** Call whenever requests have arrived, with the source of the leader's totals. */
-  void sampleLoad(Supplier<LeaderLoad> totalLoad) {
+  /** Call whenever requests have arrived, with the totals of the leader. */
+  void sampleLoad(long requestCount, long applyNs) {
     long nowNs = loop.getStepTimeNs();
     long elapsedNs = nowNs - sampleStartNs;
     if (elapsedNs < SAMPLE_INTERVAL_NS || otherLoops.isEmpty()) {
       return;
     }
-    LeaderLoad total = totalLoad.get();
+    var total = new LeaderLoad(requestCount, applyNs);
     LeaderLoad sample = total.subtractLoad(sampledLoad);
     if (sample.isHot(elapsedNs, config.minOffloadedRequestsPerSecond(), nowNs - hotEndNs < 0)) {
       hotEndNs = nowNs + HOT_DURATION_NS;
@@ -264,7 +257,6 @@ final class DraftOffloader {
     if (stopped) {
       return;
     }
-    totalPreparationNs += durationNs;
     sizeLimit.recordDraft(draft.entries.getByteCount(), durationNs);
     otherLoops.remove(preparingLoop);
     otherLoops.addFirst(preparingLoop);

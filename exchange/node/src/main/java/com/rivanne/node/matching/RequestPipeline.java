@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +65,6 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private long answeredRequestCount;
   private long receivedRequestCount;
   private long totalApplyNs;
-  private long totalAdmissionNs;
-  private final Supplier<LeaderLoad> totalLoad = this::getTotalLoad;
   private LeaderLoad takenLoad = LeaderLoad.NONE;
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
@@ -163,20 +160,15 @@ final class RequestPipeline implements BatchAdmission.Listener {
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
     receivedRequestCount += batch.getRequestCount();
     admission.addBatch(queue, batch, records, loop.getStepTimeNs());
-    drafts.sampleLoad(totalLoad);
+    drafts.sampleLoad(receivedRequestCount, totalApplyNs);
     scheduleDueEntry();
   }
 
   /** Returns the load since the previous call. */
   LeaderLoad takeLoad() {
     LeaderLoad earlier = takenLoad;
-    takenLoad = getTotalLoad();
+    takenLoad = new LeaderLoad(receivedRequestCount, totalApplyNs);
     return takenLoad.subtractLoad(earlier);
-  }
-
-  private LeaderLoad getTotalLoad() {
-    return new LeaderLoad(
-        receivedRequestCount, totalApplyNs, totalAdmissionNs + drafts.getPreparationNs());
   }
 
   @Override
@@ -322,12 +314,6 @@ final class RequestPipeline implements BatchAdmission.Listener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
-    long startNs = loop.getTimeNs();
-    proposeDueEntries();
-    totalAdmissionNs += loop.getTimeNs() - startNs;
-  }
-
-  private void proposeDueEntries() {
     if (drafts.isSecondDraftDue()
         && unproposedEntries.isEmpty()
         && getSpace() == Space.AVAILABLE

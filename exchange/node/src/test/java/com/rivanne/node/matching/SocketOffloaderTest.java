@@ -20,7 +20,6 @@ class SocketOffloaderTest {
   private final Simulator simulator = new Simulator(1);
   private final List<OffloadableConnection> connections = new ArrayList<>();
   private double applyShare;
-  private double admissionShare;
 
   @Test
   void shouldOffloadAtOnceAndReclaimAfterASecondBelowTheLastingRate() {
@@ -45,20 +44,6 @@ class SocketOffloaderTest {
     applyShare = 0.35;
     assertThat(runTicks(offloader, 20, 500)).isEqualTo(LINK_COUNT);
     applyShare = 0.3;
-    assertThat(runTicks(offloader, 11, 500)).isZero();
-  }
-
-  @Test
-  void shouldOffloadALargeShardWhoseRequestsAreSlowToAdmit() {
-    SocketOffloader offloader = startNode(3);
-    applyShare = 0.25;
-    admissionShare = 0.22;
-    assertThat(runTicks(offloader, 5, 500)).isZero();
-    admissionShare = 0.35;
-    assertThat(runTicks(offloader, 1, 500)).isEqualTo(LINK_COUNT);
-    admissionShare = 0.22;
-    assertThat(runTicks(offloader, 20, 500)).isEqualTo(LINK_COUNT);
-    admissionShare = 0.15;
     assertThat(runTicks(offloader, 11, 500)).isZero();
   }
 
@@ -90,9 +75,7 @@ class SocketOffloaderTest {
   private long runTicks(SocketOffloader offloader, int tickCount, int requestsPerSecond) {
     for (int tick = 0; tick < tickCount; tick++) {
       simulator.runFor(Duration.ofMillis(90));
-      var load =
-          new LeaderLoad(
-              requestsPerSecond / 10, (long) (applyShare * 1e8), (long) (admissionShare * 1e8));
+      var load = new LeaderLoad(requestsPerSecond / 10, (long) (applyShare * 1e8));
       offloader.moveSockets(List.of(LeaderLoad.NONE, load), connections);
       simulator.runFor(Duration.ofMillis(10));
     }
