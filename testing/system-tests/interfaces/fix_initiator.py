@@ -26,6 +26,7 @@ class FixInitiator:
         self.next_outbound = 1
         self.next_inbound = 1
         self.sent_requests = {}
+        self.unknown_ids = set()
 
     def run_forever(self):
         for host, port in itertools.cycle(self.gateways):
@@ -88,9 +89,17 @@ class FixInitiator:
                 self.send_message("0", {112: message["112"]})
             elif message["35"] not in "024A":
                 self.on_message(message)
+                self.repeat_unknown_request(message)
         self.early_messages = {
             n: early for n, early in self.early_messages.items() if n > self.next_inbound
         }
+
+    def repeat_unknown_request(self, answer):
+        """Sends a request again that a BusinessMessageReject has left without a final result."""
+        status = answer["58"].split(":")[0] if answer["35"] == "j" else None
+        if status == "unknown" or status in ("busy", "unavailable") and answer["379"] in self.unknown_ids:
+            self.unknown_ids.add(answer["379"])
+            self.outbox.put(self.sent_requests[int(answer["45"])][:2])
 
     def resend_messages(self, first_sequence, last_sequence):
         for sequence in range(first_sequence, last_sequence + 1):
