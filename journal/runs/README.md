@@ -13,6 +13,7 @@
 - [What the features cost in a burst](feature-costs.md)
 - [The check of the rewritten order path](order-path-check.md)
 - [The release check of 0.3.0](release-check.md)
+- [The release check of 0.4.0](release-check-0.4.0.md)
 
 ## The order path
 

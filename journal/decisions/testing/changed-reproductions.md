@@ -9,3 +9,6 @@ An independent test (a model) checked that each copy is as strict.
 | `gateway/archive_during_catch_up_skips_fills` | Lower IDs without a named day passing after `day archive`, which is how a retry traded twice | Names the day of its orders |
 | `archive-reads/market_data_silent_after_archive` | A stored position being accepted under history ID 0, [as another cluster's was](../../bugs/client/cursors-with-history-zero.md) | Sends the history ID under which it got the position, as the protocol requires |
 | `known/clock_jump_freezes_trade_times` | The trade during the jump having the false time, as proof that the clock had jumped | Takes the node's warning as that proof, and also requires a right time for that trade |
+
+Since 0.4.0, `matching/reconnect_keeps_old_grace_period` fails too, because [each order keeps its period](../gateway/period-of-each-order.md). Its copy is a test of
+that rule, and not of the old one: an order keeps the period of its connection, and a replace gives it the new one.
