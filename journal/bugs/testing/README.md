@@ -5,3 +5,4 @@
 - [`RecoveryDuringMoveTest` read the status during a handover](status-during-a-handover.md)
 - [Two stalls and one exit remain unexplained](unexplained-stalls-and-exit.md)
 - [A subscriber seemed to miss a fill in `CreditFaultTest`](credit-fault-test-missed-a-fill.md)
+- [The range check ignored busts in the closing price](closing-price-after-busts.md)

@@ -111,7 +111,8 @@ public final class Simulation {
         "every replica passes epoch " + lastEpoch,
         () -> cluster.getNodes().stream().allMatch(node -> node.hasPassedEpoch(lastEpoch)));
 
-    HistoryChecker.checkHistory(run.history(), reference, lastEpoch);
+    HistoryChecker.checkHistory(
+        run.history(), cluster.getConfig().instruments(), reference, lastEpoch);
     waitUntil("the feed reaches epoch " + lastEpoch, () -> feed.hasReceivedEpoch(lastEpoch));
     feed.checkEpochs(reference.nets(), calendar, lastEpoch);
     waitUntil(

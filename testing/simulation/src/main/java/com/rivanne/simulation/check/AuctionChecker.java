@@ -2,7 +2,10 @@ package com.rivanne.simulation.check;
 
 import static com.rivanne.simulation.check.Violations.checkRule;
 
+import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.control.ChangeRecord;
 import com.rivanne.cluster.control.VolatilityRanges;
+import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.CancelCause;
@@ -19,12 +22,10 @@ import com.rivanne.simulation.history.Restriction.Period;
 import com.rivanne.simulation.history.Submission;
 import com.rivanne.verification.check.ExpectedAuction;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,8 +40,7 @@ final class AuctionChecker {
   private final ReportTimes times;
   private final List<AuctionEpisode> episodes;
   private final Map<Long, Order> liveOrders = new LinkedHashMap<>();
-  // The prices that a day close can have made the reference.
-  private final Set<Long> closingPrices = new HashSet<>();
+  private final ClosingPrices closingPrices;
   private long lastPrice = Prices.NONE;
   private long lastAuctionPrice = Prices.NONE;
   // The last price before the latest request.
@@ -51,18 +51,38 @@ final class AuctionChecker {
 
   private record Order(Side side, long price, long openQuantity, boolean isAuctionOnly) {}
 
-  private AuctionChecker(History history, ReportTimes times, int instrumentId) {
+  private AuctionChecker(
+      History history, ReportTimes times, InstrumentConfig instrument, List<Report> busts) {
     this.history = history;
     this.times = times;
-    episodes = listEpisodes(history, instrumentId);
+    episodes = listEpisodes(history, instrument.id());
+    closingPrices =
+        new ClosingPrices(
+            history.getBusts().getCalendar().closedDays().stream()
+                .map(ClosedDay::closeEpoch)
+                .toList(),
+            ChangeChecker.selectChanges(history.getAppliedChanges(), instrument.id()).stream()
+                .map(ChangeRecord::change)
+                .toList(),
+            busts.stream()
+                .filter(bust -> bust.instrumentId() == instrument.id())
+                .map(Report::fillSequence)
+                .collect(Collectors.toSet()),
+            instrument.tickSize());
   }
 
-  static void checkAuctions(History history, List<Report> reports, ReportTimes times) {
+  static void checkAuctions(
+      History history,
+      List<InstrumentConfig> instruments,
+      List<Report> reports,
+      List<Report> busts,
+      ReportTimes times) {
     reports.stream()
         .collect(Collectors.groupingBy(Report::instrumentId))
         .forEach(
             (instrumentId, own) ->
-                new AuctionChecker(history, times, instrumentId).checkReports(own));
+                new AuctionChecker(history, times, instruments.get(instrumentId), busts)
+                    .checkReports(own));
     history
         .getKeys()
         .forEach(
@@ -115,6 +135,7 @@ final class AuctionChecker {
 
   private void checkReports(List<Report> reports) {
     for (Report report : reports) {
+      closingPrices.advanceToEpoch(report.epoch());
       if (uncross == null && report.auctionFill()) {
         startUncross(report);
       }
@@ -158,10 +179,6 @@ final class AuctionChecker {
     uncross = fill;
     remainingVolume = 2 * auction.computeVolume(fill.price());
     lastAuctionPrice = fill.price();
-    if (listPossibleEpisodes(fill).stream()
-        .anyMatch(episode -> episode.type() == AuctionType.CLOSING)) {
-      closingPrices.add(fill.price());
-    }
   }
 
   private void checkUncrossReport(Report firstFill, Report report) {
@@ -214,7 +231,7 @@ final class AuctionChecker {
     for (AuctionEpisode episode : episodes) {
       VolatilityRanges ranges = episode.ranges();
       if (ranges != null && episode.certain().containsPeriod(times.getPeriod(fill))) {
-        // A day close makes the last trade's price the static reference.
+        // A day close makes the closing price the static reference.
         boolean mayHaveClosed =
             history.getTradingDays().getResults().stream().anyMatch(result -> result.day() > 1);
         checkRule(
@@ -241,7 +258,9 @@ final class AuctionChecker {
    * The reports do not show whether a trade, the operator or a day close set the reference last.
    */
   private Stream<Long> streamReferences(AuctionEpisode episode, long tradedPrice) {
-    return Stream.concat(Stream.of(episode.referencePrice(), tradedPrice), closingPrices.stream())
+    return Stream.concat(
+            Stream.of(episode.referencePrice(), tradedPrice),
+            closingPrices.getCandidates().stream())
         .filter(price -> price != Prices.NONE);
   }
 
@@ -270,6 +289,12 @@ final class AuctionChecker {
   private void applyReport(Report report) {
     if (report.kind() == ReportKind.FILL) {
       lastPrice = report.price();
+      closingPrices.addFill(
+          report.fillSequence(),
+          report.price(),
+          report.auctionFill()
+              && listPossibleEpisodes(report).stream()
+                  .anyMatch(episode -> episode.type() == AuctionType.CLOSING));
     }
     Order previous = liveOrders.remove(report.orderId());
     if (report.remainingQuantity() == 0) {

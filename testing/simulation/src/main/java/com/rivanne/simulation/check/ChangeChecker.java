@@ -108,7 +108,7 @@ public final class ChangeChecker {
     return tickSize;
   }
 
-  private static List<ChangeRecord> selectChanges(List<ChangeRecord> changes, int instrumentId) {
+  static List<ChangeRecord> selectChanges(List<ChangeRecord> changes, int instrumentId) {
     return changes.stream().filter(change -> change.instrumentId() == instrumentId).toList();
   }
 }

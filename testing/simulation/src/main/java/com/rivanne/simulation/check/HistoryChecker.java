@@ -1,5 +1,6 @@
 package com.rivanne.simulation.check;
 
+import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Net;
@@ -16,10 +17,12 @@ public final class HistoryChecker {
   /**
    * Throws an {@link AssertionError} for the first violation.
    *
+   * @param instruments with their first tick sizes
    * @param reference all topics of all firms, read from the beginning after the last fault
    * @param lastEpoch an epoch that every reader has received in full, and that no result postdates
    */
-  public static void checkHistory(History history, Subscription reference, long lastEpoch) {
+  public static void checkHistory(
+      History history, List<InstrumentConfig> instruments, Subscription reference, long lastEpoch) {
     List<Report> reports =
         reference.reports().stream().filter(report -> report.epoch() <= lastEpoch).toList();
     ReportIndex index = new ReportIndex(reports);
@@ -28,7 +31,7 @@ public final class HistoryChecker {
     new BookChecker().checkReports(reports);
     ReportTimes times = new ReportTimes(history, reports);
     new ControlChecker(history, reports, index, times).checkControls();
-    AuctionChecker.checkAuctions(history, reports, times);
+    AuctionChecker.checkAuctions(history, instruments, reports, reference.busts(), times);
     BustChecker.checkBusts(history.getBusts(), reports, reference.busts());
     List<Net> transfers =
         ChangeChecker.computeTransfers(history.getAppliedChanges(), reference.nets());
