@@ -2,13 +2,18 @@ package com.rivanne.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rivanne.archive.Archiver;
+import com.rivanne.archive.StaleManifests;
 import com.rivanne.cli.Main;
+import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.ShardClient;
 import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.storage.local.LocalDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -16,10 +21,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
-/** The cluster deletes a day after {@code day archive} has read the calendar. */
+/** {@code day archive} after another run of it, which was concurrent or interrupted. */
 class RepeatedArchiveTest extends UpFixture {
   @Test
   void shouldSkipADayWithACompleteCopyButFailWithoutOne() throws IOException {
@@ -48,6 +55,53 @@ class RepeatedArchiveTest extends UpFixture {
         runArchiveCommand(3, archives, () -> archiveAndAwaitDeletion(3, otherArchives));
 
     assertThat(copy.assertExitCode(1).stderr()).contains("are only in the archives");
+  }
+
+  @Test
+  void shouldResumeAfterATickChangeButRefuseAnotherInstrument()
+      throws IOException, InterruptedException {
+    Path instruments =
+        Files.writeString(directory.resolve("listing.csv"), "symbol,tick_size\nAAA,0.01\n");
+    commands
+        .runInProcess("up --shards 1 --gateways 1 --firms 2 --instruments", instruments)
+        .assertSuccess();
+    commands.runInProcess("day close 1").assertSuccess();
+    Path archives = Files.createDirectory(directory.resolve("archives"));
+    Path dayPath = archives.resolve("day-00001");
+    writeArchiveWithoutRelease(archives, dayPath);
+    commands.runInProcess("instrument tick AAA --id t --day 2 --tick-size 0.05").assertSuccess();
+
+    for (var other :
+        List.of(new InstrumentConfig(0, "BBB", 100, 0), new InstrumentConfig(0, "AAA", 100, 1))) {
+      StaleManifests.editInstruments(dayPath, _ -> List.of(other));
+      assertThat(commands.runInProcess("day archive 1", archives).assertExitCode(1).stderr())
+          .contains("has " + other, "tickSize=500", "nothing was deleted");
+    }
+    StaleManifests.editInstruments(dayPath, _ -> List.of(new InstrumentConfig(0, "AAA", 100, 0)));
+
+    assertThat(commands.runInProcess("day archive 1", archives).assertSuccess().stderr())
+        .contains("The nodes now delete day 1");
+    commands.runInProcess("day verify", archives).assertSuccess();
+  }
+
+  /** Interrupts the archiver once the archive in {@code dayPath} is complete. */
+  private void writeArchiveWithoutRelease(Path root, Path dayPath)
+      throws IOException, InterruptedException {
+    Executor executor =
+        task -> {
+          if (Files.exists(dayPath.resolve("SHA256SUMS"))) {
+            throw new RejectedExecutionException("the archive is complete");
+          }
+          Thread.startVirtualThread(task);
+        };
+    try (var connection =
+        OperatorConnection.open(new ClusterDirectory(commands.clusterDirectory()))) {
+      var history = new ClusterHistory(connection.getSession(), Duration.ofSeconds(30));
+      var calendar = history.getLedger().readCalendar().join().calendar();
+      var result =
+          new Archiver(history, executor, 1).archiveNextDay(calendar, LocalDirectory.open(root));
+      assertThatThrownBy(result::join).hasRootCauseMessage("the archive is complete");
+    }
   }
 
   /** Runs {@code action} once, between the command's read of the calendar and its first day. */

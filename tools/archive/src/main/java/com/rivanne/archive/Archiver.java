@@ -103,9 +103,10 @@ public final class Archiver {
           directory
               + " holds the archive of another cluster or another close; nothing was deleted");
     }
+    // A tick size may have changed since the archive was written.
     List<InstrumentConfig> expected = cluster.getInstruments();
     for (InstrumentConfig listed : archive.getInstruments()) {
-      if (listed.id() < expected.size() && !listed.equals(expected.get(listed.id()))) {
+      if (listed.id() < expected.size() && !listed.isSameInstrument(expected.get(listed.id()))) {
         throw new OperatorException(
             "the archive in %s has %s, but the cluster has %s, so nothing was deleted; run 'rivanne day repair'"
                 .formatted(directory, listed, expected.get(listed.id())));
