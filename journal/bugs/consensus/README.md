@@ -10,4 +10,5 @@
 - [A sole voter waited for a dead node that never held its shard](sole-voter-awaits-an-unrelated-node.md)
 - [Two processes of one node both completed quorums](two-processes-of-one-node.md)
 - [Two voters and an old disk](two-voters.md)
+- [A dead boot without a reservation superseded the only process](unreserved-boot.md)
 - [A wiped voter was `up` without its shard](voter-without-replica.md)

@@ -61,7 +61,8 @@ public record BootVector(List<NodeBoots> nodes) {
     return index < 0 ? 0 : nodes.get(index).announcedId;
   }
 
-  BootVector merge(BootVector other) {
+  /** Returns the highest IDs of both vectors. */
+  public BootVector merge(BootVector other) {
     if (other.isEmpty() || equals(other)) {
       return this;
     }

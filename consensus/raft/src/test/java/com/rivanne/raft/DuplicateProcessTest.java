@@ -204,6 +204,26 @@ class DuplicateProcessTest {
     assertConvergenceAfterHealing(ledger);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The dead boot has the higher ID; see journal/bugs/consensus/unreserved-boot.md",
+      withExceptions = SupersededBootException.class)
+  void shouldKeepASingleProcessWhoseDiskWasWipedAfterATrustedStart() {
+    TestGroup ledger = TestGroup.startGroup(5);
+    ledger.isolateNodes(0, 4);
+    for (int round = 0; round < 3; round++) {
+      ledger.getNode(0).restartProcess();
+      ledger.runUntilStable();
+    }
+    ledger.getReplica(0).trustDisk();
+    ledger.runUntilStable();
+    ledger.isolateNodes(4);
+    ledger.getNode(0).restartEmpty();
+    ledger.runUntilStable();
+
+    assertConvergenceAfterHealing(ledger);
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 0", "5, 0", "3, 2"})
   void shouldStaySafeUnderRandomFaults(int size, int spareCount) {

@@ -110,9 +110,10 @@ final class ReplicaProvisioner {
       return;
     }
     LOGGER.info("Joining {}", context.getCluster().getGroupName(groupId));
+    // The new boot ID must exceed the deleted replica's, which the sender may not know.
+    BootVector knownBoots = boots.merge(message.getBootVector());
     StoredState state =
-        StoredState.createEmpty(
-            HardState.forEmptyReplica(message.term(), membership, message.getBootVector()));
+        StoredState.createEmpty(HardState.forEmptyReplica(message.term(), membership, knownBoots));
     fileWorker.execute(
         () -> {
           var snapshots =
