@@ -15,7 +15,7 @@ record LeaderLoad(long requestCount, long applyNs, long admissionNs) {
   // Admission and sockets take a little more time than applying does.
   private static final double MIN_APPLY_SHARE = 0.4;
   // Of both together. With IDs that do not rise, admission alone takes longer than applying.
-  private static final double MIN_WORK_SHARE = 0.55;
+  private static final double MIN_WORK_SHARE = 2;
   // Of the thresholds that make a leader hot.
   private static final double LASTING_FACTOR = 0.8;
   // Of the rate that alone makes a leader hot.
