@@ -19,7 +19,7 @@ final class CpuClaims {
   static final String ALLOWED_CPUS_PROPERTY = "rivanne.allowedCpus";
 
   // The rest is for logs, workers, the compiler and the kernel.
-  private static final double CLAIMABLE_SHARE = 0.82;
+  private static final double CLAIMABLE_SHARE = Double.parseDouble(System.getenv().getOrDefault("SHARE","0.82"));
   // A smaller machine cannot spare a CPU for the logs alone.
   private static final int MIN_CPU_COUNT_FOR_LOG_CPU = 16;
 

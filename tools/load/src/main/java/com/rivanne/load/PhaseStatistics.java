@@ -55,7 +55,8 @@ final class PhaseStatistics {
     for (LatencyHistogram shardLatency : ackLatencyByShard) {
       ackLatency.mergeFrom(shardLatency);
     }
-    double[] shardP99sMs =
+if (com.rivanne.codec.Trace.ON && plan.getPhase().name().equals("burst")) for (var l : ackLatencyByShard) System.err.println("SHARD "+l.getCount()+" "+l.getPercentileMs(50)+" "+l.getPercentileMs(99));
+double[] shardP99sMs =
         Arrays.stream(ackLatencyByShard)
             .mapToDouble(latency -> latency.getPercentileMs(99))
             .sorted()

@@ -90,7 +90,7 @@ final class EpochProposer {
     if (build != null && !build.isDrained()) {
       return build.pollPayload();
     }
-    unproposedEpochs.remove();
+unproposedEpochs.remove();com.rivanne.codec.Trace.add(4,closed.epoch(),0,0);
     int chunkCount = build == null ? 0 : build.getChunkCount();
     return new LedgerEntry.Close(
             closed.previousEpoch(), closed.epoch(), chunkCount, closed.fillRanges())

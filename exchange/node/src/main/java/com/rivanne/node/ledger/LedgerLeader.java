@@ -106,7 +106,7 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   void onEpochSettled() {
-    collector.discardThrough(ledger.getSettledEpoch());
+com.rivanne.codec.Trace.add(5,ledger.getSettledEpoch(),0,0); collector.discardThrough(ledger.getSettledEpoch());
   }
 
   @Override
@@ -159,7 +159,7 @@ final class LedgerLeader implements SettlementLink.Listener {
     // The cut stays within the shards' window. If it kept rising during an outage, the shards would
     // afterwards seal empty epochs as fast as the ledger settles, and would go on refusing orders.
     cutEpoch = Math.min(getNextCutEpoch(), ledger.getSettledEpoch() + ShardEpochs.MAX_LAG_EPOCHS);
-    credit.advanceCount();
+com.rivanne.codec.Trace.add(0,cutEpoch,0,0); credit.advanceCount();
     for (SettlementLink link : links.getAllLinks()) {
       sendCut(link);
     }

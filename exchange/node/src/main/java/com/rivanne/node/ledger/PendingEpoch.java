@@ -70,14 +70,14 @@ final class PendingEpoch {
     if (fetchesByShard.containsKey(shard)
         && source.hasDelta(epoch, Objects.requireNonNull(rangesByShard.get(shard)))) {
       fetchesByShard.remove(shard);
-      netsByShard.put(shard, nets);
+netsByShard.put(shard, nets);com.rivanne.codec.Trace.add(2,epoch,shard,rangesByShard.get(shard).fillCount());
     }
   }
 
   /** Returns the build of the deltas so far, and starts it unless an earlier call has. */
   EpochBuild startBuild(Runnable onProgress) {
     if (build == null) {
-      build = new EpochBuild(context, epoch, onProgress);
+com.rivanne.codec.Trace.add(3,epoch,0,0); build = new EpochBuild(context, epoch, onProgress);
       int chunkBytes = context.config().chunkBytes();
       EpochAccumulator accumulator = new EpochAccumulator();
       netsByShard.forEach(accumulator::addDelta);
