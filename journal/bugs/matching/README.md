@@ -3,6 +3,7 @@
 - [Empty books kept their memory until a restart](books-never-shrank.md)
 - [One credential could take all checkpoint slots and storage](checkpoint-bounds.md)
 - [A halt or band that was confirmed and discarded](control-before-opening.md)
+- [A buy and a sell above the credit cap replaced each other's reservation](credit-reservation-livelock.md)
 - [A fill-or-kill order was killed although it could fill](deep-fill-or-kill.md)
 - [A shard with over 1 MiB of instruments could not start](large-instrument-file.md)
 - [An operator's mass cancel blocked a firm's rising IDs](mass-cancel-ids-in-the-archive-bound.md)

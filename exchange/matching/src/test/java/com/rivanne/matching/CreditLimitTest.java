@@ -114,6 +114,39 @@ class CreditLimitTest {
   }
 
   @Test
+  void shouldAcceptABuyAndASellAboveTheCapWhoseRetriesAlternate() {
+    venue.setLimits(FIRM, UNCHANGED, 1000, 10);
+    OrderRequest buy = createBuy("buy", 500, 1);
+    OrderRequest sell = createSell("sell", 250, 2);
+    assertThat(submitAll(buy)).containsExactly(CREDIT_PENDING);
+    venue.runCounts(2);
+    assertThat(submitAll(sell)).containsExactly(CREDIT_PENDING);
+    venue.runCounts(2);
+
+    assertThat(submitAll(buy, sell)).containsExactly(NONE, CREDIT_PENDING);
+    venue.runCounts(2);
+    assertThat(submitAll(sell)).containsExactly(NONE);
+  }
+
+  @Test
+  void shouldReserveForTheOppositeSideOnceAnUnusedGrantExpires() {
+    venue.setLimits(FIRM, UNCHANGED, 1000, 10);
+    submitAll(createBuy("abandoned", 500, 1));
+    venue.runCounts(21);
+
+    assertThat(venue.submitUntilFinal(0, createSell("sell", 250, 2))).isEqualTo(NONE);
+  }
+
+  @Test
+  void shouldReplaceAnUnusedGrantForALargerOrderOfTheSameSide() {
+    venue.setLimits(FIRM, UNCHANGED, 1000, 10);
+    submitAll(createBuy("abandoned", 500, 1));
+    venue.runCounts(2);
+
+    assertThat(venue.submitUntilFinal(0, createBuy("larger", 900, 1))).isEqualTo(NONE);
+  }
+
+  @Test
   void shouldUseTheWholeLimitInOrdersThatKeepReachingTheCap() {
     venue.setGrossLimit(1000, 70);
 

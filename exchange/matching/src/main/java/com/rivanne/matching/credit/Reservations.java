@@ -79,9 +79,15 @@ final class Reservations {
     return firms;
   }
 
+  /**
+   * Reserves {@code value} unless {@code firm} has a request in progress or an unused grant for the
+   * opposite side. If such a grant were replaced, alternating retries of a buy and a sell would
+   * livelock. A grant for {@code side} has proved too small, so it is replaced.
+   */
   void onOrderRefused(int firm, int side, long value) {
     Reservation existing = findReservation(firm);
-    if (existing == null || existing.stage == Stage.GRANTED) {
+    if (existing == null
+        || (existing.stage == Stage.GRANTED && (existing.side == side || !existing.isUnused()))) {
       addReservation(firm, new Reservation(side, value));
     }
   }
