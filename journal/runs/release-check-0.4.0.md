@@ -28,7 +28,7 @@ A model that wrote none of the product checked the product code of `482ce673`, a
 | The stored cluster, archive and backup of 0.4.0 | Written with auctions, a schedule, credit limits, busts and instrument changes; their tests pass |
 | A burst at 3M/s for 45 s, with a gateway, the ledger's leader and a matching node killed | The load's verification, `check` and the audit of 134M fills passed. With 363 s of steal it was behind before the first fault: 2.56M/s, 1.6M refused, a p99 of 37 s. |
 | `scripts/check-mutants` | 92 of 93 were caught. `continue-after-failed-sync` survived, because recovery now evicts cached pages; a new test catches it. |
-| New simulation seeds | About 900 at `482ce673` found an [unsynced segment length](../bugs/storage/unsynced-segment-length.md). With its fix, 3,000 found a refused repeat of `day archive` after a tick change, and a gap in the auction checker. Another 6,000 at `959f98ea` found that repeat again, a [boot that superseded the only process](../bugs/consensus/unreserved-boot.md), and a stall in seed 43005794. |
+| New simulation seeds | About 900 at `482ce673` found an [unsynced segment length](../bugs/storage/unsynced-segment-length.md). With its fix, 3,000 found a refused repeat of `day archive` after a tick change, and a gap in the auction checker. Another 6,000 at `959f98ea` found that repeat again, a [boot that superseded the only process](../bugs/consensus/unreserved-boot.md), and a [livelock of credit reservations](../bugs/matching/credit-reservation-livelock.md). The other checks of this table precede those three fixes. |
 | `fault-test --seed 360004 --faults 40`, at `959f98ea` | Passed, with 2.3M audited fills |
 | A newcomer (a model) with the manual alone | The demo, and a firm's, an operator's and a contributor's first task succeeded. The README's example timed out once at a load average above 200. |
 | `up --matching-nodes 192` on 16 CPUs | **Not passed.** The 199 processes (46 GiB) used every CPU while idle, and settlement trailed by 12 to 19 epochs. `up` and the load timed out, and the audit could not read the shards. `record` and `check` passed, with 251 checks of durability. Release 0.1.0 [passed](scaling.md) on 24 cores. |
