@@ -54,7 +54,7 @@
 
   <properties>
     <!-- Names the release. The Maven version stays, because firms' builds depend on it. -->
-    <rivanne.release>0.4.0</rivanne.release>
+    <rivanne.release>0.5.0</rivanne.release>
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

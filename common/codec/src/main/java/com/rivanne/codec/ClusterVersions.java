@@ -21,6 +21,8 @@ package com.rivanne.codec;
  *       each order; stored rejections of unlisted firms and instruments; shard snapshots of tagged
  *       sections; auctions, volatility ranges and closing prices; trade busts; credit limits;
  *       reductions in every phase; the cancellation of orders outside a band
+ *   <tr><td>6<td>Corrected rules for client order IDs across days, grace periods, order values,
+ *       credit limits, phases and prices
  * </table>
  */
 public final class ClusterVersions {
@@ -38,11 +40,14 @@ public final class ClusterVersions {
   /** The rules and formats of release 0.4.0. */
   public static final int V5 = 5;
 
+  /** The rules and formats of release 0.5.0. */
+  public static final int V6 = 6;
+
   /** The lowest version under which this build leads a group. It only replays earlier ones. */
-  public static final int MIN_WRITABLE = V5;
+  public static final int MIN_WRITABLE = V6;
 
   /** The highest version that this build can run. */
-  public static final int LATEST = V5;
+  public static final int LATEST = V6;
 
   private ClusterVersions() {}
 }

@@ -62,6 +62,11 @@ record ShardRules(int clusterVersion, int legacyFlags) {
     return clusterVersion >= ClusterVersions.V4;
   }
 
+  /** Returns whether the rules that {@link ClusterVersions} lists for version 6 apply. */
+  boolean hasVersion6Rules() {
+    return clusterVersion >= ClusterVersions.V6;
+  }
+
   /** A request whose firm or instrument has an unfinished addition is refused, not rejected. */
   boolean refusesUnopenedReferences() {
     return hasFlag(REFUSE_UNOPENED);

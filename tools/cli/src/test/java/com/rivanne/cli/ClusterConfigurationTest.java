@@ -37,7 +37,7 @@ class ClusterConfigurationTest {
   @Test
   void shouldPrintTheReleaseAndItsClusterVersions() {
     assertThat(runCommand("--version").assertSuccess())
-        .matches("Rivanne \\d+\\.\\d+\\.\\d+\\S*\\RCluster versions: 1 to 5\\R");
+        .matches("Rivanne \\d+\\.\\d+\\.\\d+\\S*\\RCluster versions: 1 to 6\\R");
   }
 
   @Test

@@ -31,9 +31,10 @@ record Preamble(
     long sourceIncarnation,
     long targetIncarnation,
     long restoreId) {
-  // Release 0.1.0 has 2, 0.2.0 has 4, and 0.3.0 has 8. Raise it only for a release that cannot run
-  // beside its predecessor.
-  static final int VERSION = 9;
+  // Release 0.1.0 has 2, 0.2.0 has 4, 0.3.0 has 8, and 0.4.0 has 9. Raise it only for a release
+  // that
+  // cannot run beside its predecessor.
+  static final int VERSION = 10;
   static final int BYTES = 5 * Integer.BYTES + 3 * Long.BYTES;
 
   /** The loop index in {@code target} that asks for a {@link SharedLink}. */
