@@ -14,3 +14,4 @@
 - [One firm's old retries delay the other firms of its gateway link](retries-delay-a-link.md)
 - [Checkpoints, backups, price levels and starts outside the heap limit](uncounted-heap.md)
 - [Value limits ignored self-trade prevention](value-limit-and-self-trades.md)
+- [A rejected request cancelled orders outside a band](rejected-request-cancels-orders.md)

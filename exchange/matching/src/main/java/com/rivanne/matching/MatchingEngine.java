@@ -138,6 +138,7 @@ final class MatchingEngine {
     boolean mayScan = request.getSelfTradePrevention() != SelfTradePrevention.NONE;
     long levelChangeCount = mayScan ? book.getLevelChangeCount() : 0;
     boolean decided = decideOrderRequest(request, book, results);
+    controls.restoreStaleOrders(book);
     if (mayScan
         && preview.takeScanDepth() > ScanLimiter.MAX_SHORT_SCAN_DEPTH
         && decided
@@ -228,6 +229,7 @@ final class MatchingEngine {
     if (!admitCredit(request, book, request.getQuantity(), OrderStore.NONE, results)) {
       return;
     }
+    controls.acceptOrder(request, book);
     long orderId;
     if (request.isFillOrKill() && !preview.canFill(request, book)) {
       orderId = recorder.beginOrder(request);
@@ -282,6 +284,7 @@ final class MatchingEngine {
     if (!keepsPriority && !admitCredit(request, book, remainingQuantity, order, results)) {
       return;
     }
+    controls.acceptOrder(request, book);
     queries.onOrderChange(orderId, request.getClientOrderId());
     long preventedQuantity = selfTradeGuard.preventSelfTrades(book, request, remainingQuantity);
     recorder.beginReplace(request, orderId, request.getSide(), filledQuantity);

@@ -1,10 +1,12 @@
 package com.rivanne.matching;
 
+import com.rivanne.matching.book.DetachedLevels;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,9 @@ final class OrderControls {
   private final MatchPreview preview;
   private final RiskChecker riskChecker;
   private final OrderCanceller canceller;
+  private final DetachedLevels staleLevels = new DetachedLevels();
   private boolean hasAuctionRules;
+  private boolean defersCancellations;
 
   OrderControls(
       Markets markets, MatchPreview preview, RiskChecker riskChecker, OrderCanceller canceller) {
@@ -30,11 +34,14 @@ final class OrderControls {
 
   void setRules(ShardRules rules) {
     hasAuctionRules = rules.hasAuctions();
+    defersCancellations = rules.hasVersion6Rules();
   }
 
   /**
    * Starts the preview of {@code request}, whose terms are valid, and returns the reason to reject
-   * it or {@link Reason#NONE}. May cancel orders outside the band, and may be repeated.
+   * it or {@link Reason#NONE}. The orders outside the band that it reaches leave {@code book} until
+   * {@link #acceptOrder} or {@link #restoreStaleOrders}. Before cluster version 6 they are
+   * cancelled.
    *
    * @param band null if the instrument has none, or is in an auction
    */
@@ -48,7 +55,11 @@ final class OrderControls {
         return reason;
       }
     }
-    if (band != null && hasAuctionRules) {
+    if (band != null && defersCancellations) {
+      while (band.reachesStaleOrder(request)) {
+        staleLevels.detachBestLevel(book, request.getSide().getOpposite());
+      }
+    } else if (band != null && hasAuctionRules) {
       cancelStaleOrders(request, book, band);
     }
     preview.startRequest(request, book, band);
@@ -59,6 +70,20 @@ final class OrderControls {
             && !isReduction(request)
         ? Reason.PRICE_BAND
         : reason;
+  }
+
+  /** Call once {@code request} has passed every check, and before it changes {@code book}. */
+  void acceptOrder(OrderRequest request, OrderBook book) {
+    if (!staleLevels.isEmpty()) {
+      staleLevels.restoreLevels(book);
+      cancelStaleOrders(
+          request, book, Objects.requireNonNull(markets.findBand(request.getInstrumentId())));
+    }
+  }
+
+  /** Call after each request, so that one which was not accepted leaves {@code book} as it was. */
+  void restoreStaleOrders(OrderBook book) {
+    staleLevels.restoreLevels(book);
   }
 
   private Reason checkPhase(OrderRequest request) {

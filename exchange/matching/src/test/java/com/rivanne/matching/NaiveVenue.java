@@ -37,6 +37,8 @@ final class NaiveVenue {
   private final Map<Integer, NaiveMarket> markets = new TreeMap<>();
   private final List<ShardCommand.SetFirmControl> firmControls = new ArrayList<>();
   private final Map<Integer, PriceBand> bands = new HashMap<>();
+  // The orders outside the band that the current request cancels if it is accepted.
+  private final List<Order> staleOrders = new ArrayList<>();
   private final Map<Integer, Long> lastPrices = new HashMap<>();
   private long ownerId;
 
@@ -255,6 +257,7 @@ final class NaiveVenue {
     }
     Reason violation = request.getAction() == Action.CANCEL ? Reason.NONE : checkControls(request);
     if (violation != Reason.NONE) {
+      staleOrders.clear();
       return new Decision(formatContent(request), violation, null);
     }
     if (request.getAction() == Action.CANCEL
@@ -278,15 +281,22 @@ final class NaiveVenue {
     } else if (request.getAction() == Action.CANCEL) {
       cancelOrder(order, CancelCause.REQUESTED);
     } else if (request.getQuantity() <= order.filledQuantity) {
+      cancelStaleOrders();
       order.terms = request;
       restingOrders.remove(order);
       order.status = OrderStatus.CANCELLED;
     } else if (request.isPostOnly() && !findCounterparties(request).isEmpty()) {
       reason = Reason.POST_ONLY_WOULD_TRADE;
     } else {
+      cancelStaleOrders();
       applyTerms(order, key, request);
     }
+    staleOrders.clear();
     return new Decision(formatContent(request), reason, reason == Reason.NONE ? order : null);
+  }
+
+  private void cancelStaleOrders() {
+    staleOrders.forEach(resting -> cancelOrder(resting, CancelCause.PRICE_BAND));
   }
 
   private static boolean isCovered(Order order, OrderRequest massCancel) {
@@ -313,9 +323,10 @@ final class NaiveVenue {
     boolean pricedThrough =
         request.getOrderType() == OrderType.LIMIT && isPricedThrough(request, band);
     if (!pricedThrough) {
-      findCounterparties(request).stream()
-          .filter(resting -> isPricedThrough(resting.terms, band))
-          .forEach(resting -> cancelOrder(resting, CancelCause.PRICE_BAND));
+      staleOrders.addAll(
+          findCounterparties(request).stream()
+              .filter(resting -> isPricedThrough(resting.terms, band))
+              .toList());
     }
     if (maxQuantity != 0 && request.getQuantity() > maxQuantity) {
       return Reason.FIRM_QUANTITY_LIMIT;
@@ -536,6 +547,7 @@ final class NaiveVenue {
         .filter(resting -> resting.key.instrumentId() == terms.getInstrumentId())
         .filter(resting -> resting.terms.getSide() != terms.getSide())
         .filter(resting -> sign * resting.terms.getPrice() <= limit)
+        .filter(resting -> !staleOrders.contains(resting))
         .sorted(Comparator.comparingLong(resting -> sign * resting.terms.getPrice()))
         .toList();
   }
