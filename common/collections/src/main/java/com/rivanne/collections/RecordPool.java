@@ -1,5 +1,6 @@
 package com.rivanne.collections;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,7 +39,8 @@ public final class RecordPool {
   private int[] freeIndexes = new int[INITIAL_CAPACITY + 1];
   private int freeCount;
 
-  private final List<PendingCopy> pendingCopies = new ArrayList<>();
+  // Weak, so that a capture which its caller drops unfinished holds no chunks.
+  private final List<WeakReference<PendingCopy>> pendingCopies = new ArrayList<>();
   // The chunks that a pending copy may still need.
   private final BitSet sharedChunks = new BitSet();
   private boolean shared;
@@ -154,7 +156,7 @@ public final class RecordPool {
 
   /**
    * Captures the current records without copying them. Any thread may call the result once, to get
-   * a read-only pool of them.
+   * a read-only pool of them, or drop it.
    */
   public Supplier<RecordPool> captureCopy() {
     RecordPool copy = new RecordPool(wordsPerRecord);
@@ -167,8 +169,8 @@ public final class RecordPool {
             RECORDS_PER_PAGE >>> CHUNK_SHIFT,
             PADDING_WORDS,
             wordsPerRecord << CHUNK_SHIFT);
-    pendingCopies.removeIf(PendingCopy::isFinished);
-    pendingCopies.add(pending);
+    pendingCopies.removeIf(RecordPool::isFinished);
+    pendingCopies.add(new WeakReference<>(pending));
     sharedChunks.set(0, chunkCount);
     shared = true;
     return () -> {
@@ -203,7 +205,10 @@ public final class RecordPool {
 
   private void preserveChunk(int chunk) {
     for (int index = 0; sharedChunks.get(chunk) && index < pendingCopies.size(); index++) {
-      pendingCopies.get(index).preserveChunk(chunk);
+      PendingCopy pending = pendingCopies.get(index).get();
+      if (pending != null) {
+        pending.preserveChunk(chunk);
+      }
     }
     sharedChunks.clear(chunk);
     if (sharedChunks.isEmpty() || areCopiesFinished()) {
@@ -211,8 +216,13 @@ public final class RecordPool {
     }
   }
 
+  private static boolean isFinished(WeakReference<PendingCopy> reference) {
+    PendingCopy pending = reference.get();
+    return pending == null || pending.isFinished();
+  }
+
   private boolean areCopiesFinished() {
-    while (!pendingCopies.isEmpty() && pendingCopies.getLast().isFinished()) {
+    while (!pendingCopies.isEmpty() && isFinished(pendingCopies.getLast())) {
       pendingCopies.removeLast();
     }
     return pendingCopies.isEmpty();

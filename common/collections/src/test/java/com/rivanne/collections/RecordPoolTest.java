@@ -44,6 +44,31 @@ class RecordPoolTest {
     }
   }
 
+  @Test
+  void shouldKeepNothingForCapturesThatAreDropped() {
+    int recordCount = 100_000;
+    int captureCount = 100;
+    for (int index = 1; index <= recordCount; index++) {
+      pool.setWord(pool.allocateRecord(), 1, 0);
+    }
+    long initialBytes = measureLiveBytes();
+
+    for (int capture = 0; capture < captureCount; capture++) {
+      var _ = pool.captureCopy();
+      for (int index = 1; index <= recordCount; index++) {
+        pool.setWord(index, 1, capture);
+      }
+    }
+
+    assertThat(measureLiveBytes() - initialBytes)
+        .isLessThan(pool.estimateHeapBytes(0) * captureCount / 10);
+  }
+
+  private static long measureLiveBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
   /** The larger counts grow the first page, and add pages, while a copy is pending. */
   @ParameterizedTest
   @ValueSource(ints = {14, 4000, 100_000, 200_000})

@@ -227,13 +227,9 @@ public final class VerdictWriter {
       screener = new KeyScreener(inFlightKeys, latestRequests, hasher, maxDistance);
       unboundedCount = addedCount;
     }
-    if (screener != null && unboundedCount >= 0 && appliedCount >= unboundedCount) {
-      screener.setAppliedIds(keys.captureHighestIds());
-      unboundedCount = -1;
-    }
     checkDays();
     // An earlier request can have a key under another hasher, or be a repeat that adds none.
-    return screener != null && unboundedCount < 0 && appliedCount >= outdatedCount;
+    return screener != null && appliedCount >= Math.max(unboundedCount, outdatedCount);
   }
 
   /** Every screened request must have its verdict. */
@@ -248,6 +244,11 @@ public final class VerdictWriter {
    */
   public KeyScreener startScreening(int requestCount, ScreenedRequests screened) {
     KeyScreener started = Objects.requireNonNull(screener);
+    // No earlier, because a capture saves each overwritten ID until screening finishes it.
+    if (unboundedCount >= 0) {
+      started.setAppliedIds(keys.captureHighestIds());
+      unboundedCount = -1;
+    }
     releaseRequests();
     latestRequests.reserveRequests(requestCount);
     screened.clear(getKeyedCount(), inFlightKeys.getReleasedCount());
