@@ -3,9 +3,8 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Timestamps;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * For each firm, two ranges that contain every transact time that was added: all values up to a
@@ -15,64 +14,87 @@ import org.agrona.collections.Long2LongHashMap;
 final class FirmTimeRanges {
   // Above the offset of any time zone.
   private static final long MAX_LEAD_US = TimeUnit.DAYS.toMicros(1);
-  // Added to a firm, these give the keys of its range of future values.
-  private static final long FUTURE_START = 1L << 32;
-  private static final long FUTURE_END = 2L << 32;
+  // The words of a firm's row. Each is Timestamps.NONE at first.
+  private static final int HIGHEST = 0;
+  private static final int FUTURE_START = 1;
+  private static final int FUTURE_END = 2;
 
-  private final Long2LongHashMap timesByKey;
+  private final PagedRows times;
 
   FirmTimeRanges() {
-    this(new Long2LongHashMap(Timestamps.NONE));
+    this(new PagedRows());
   }
 
-  private FirmTimeRanges(Long2LongHashMap timesByKey) {
-    this.timesByKey = timesByKey;
+  private FirmTimeRanges(PagedRows times) {
+    this.times = times;
   }
 
-  static FirmTimeRanges readFrom(ByteReader reader) {
-    var ranges = new FirmTimeRanges();
+  /** Returns the heap of {@code copies}, which are in the order of their capture. */
+  static long estimateHeapBytes(List<FirmTimeRanges> copies) {
+    return PagedRows.estimateHeapBytes(copies.stream().map(copy -> copy.times).toList());
+  }
+
+  /** Returns the heap of these ranges, with what they share with their copies. */
+  long estimateHeapBytes() {
+    return times.estimateHeapBytes();
+  }
+
+  /**
+   * Reads the output of {@link #writeChanges}. Releases up to 0.4.0 listed unchanged values too.
+   */
+  void readChanges(ByteReader reader) {
     for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-      ranges.timesByKey.put(reader.readVarLong(), reader.readVarLong());
+      long key = reader.readVarLong();
+      times.setWord((int) key, (int) (key >>> Integer.SIZE), reader.readVarLong());
     }
-    return ranges;
   }
 
-  /** Sorts the keys, so that the bytes do not depend on the map's history. */
-  void writeTo(ByteWriter writer) {
-    // The map's own iterators are cached in it, and therefore not thread-safe.
-    LongStream.Builder keys = LongStream.builder();
-    timesByKey.forEachLong((key, _) -> keys.add(key));
-    writer.writeVarInt(timesByKey.size());
-    keys.build().sorted().forEach(key -> writer.writeVarLongPair(key, timesByKey.get(key)));
+  /** Writes the values that differ from those of {@code earlier}. */
+  void writeChanges(ByteWriter writer, FirmTimeRanges earlier) {
+    int[] firms = times.findChangedRows(earlier.times);
+    ByteWriter values = new ByteWriter();
+    int valueCount = 0;
+    for (int word = HIGHEST; word <= FUTURE_END; word++) {
+      for (int firm : firms) {
+        long timeUs = times.getWord(firm, word);
+        if (timeUs != earlier.times.getWord(firm, word)) {
+          values.writeVarLongPair(((long) word << Integer.SIZE) | firm, timeUs);
+          valueCount++;
+        }
+      }
+    }
+    writer.writeVarInt(valueCount);
+    writer.writeBytes(values);
   }
 
+  /** Returns a copy that shares its unchanged pages with these ranges. */
   FirmTimeRanges copyRanges() {
-    return new FirmTimeRanges(new Long2LongHashMap(timesByKey));
+    return new FirmTimeRanges(times.captureCopy());
   }
 
   boolean isEmpty() {
-    return timesByKey.isEmpty();
+    return times.isEmpty();
   }
 
   boolean containsTime(int firm, long timeUs) {
-    return timeUs <= timesByKey.get(firm)
-        || (timeUs <= timesByKey.get(FUTURE_END + firm)
-            && timeUs >= timesByKey.get(FUTURE_START + firm));
+    return timeUs <= times.getWord(firm, HIGHEST)
+        || (timeUs <= times.getWord(firm, FUTURE_END)
+            && timeUs >= times.getWord(firm, FUTURE_START));
   }
 
   /** {@code shardTimeUs} only selects the range that grows, so it need not be right. */
   void addTime(int firm, long timeUs, long shardTimeUs) {
-    long highestUs = timesByKey.get(firm);
+    long highestUs = times.getWord(firm, HIGHEST);
     if (shardTimeUs == Timestamps.NONE || timeUs - shardTimeUs <= MAX_LEAD_US) {
       if (timeUs > highestUs) {
-        timesByKey.put(firm, timeUs);
+        times.setWord(firm, HIGHEST, timeUs);
       }
     } else if (timeUs > highestUs) {
-      long endUs = timesByKey.get(FUTURE_END + firm);
+      long endUs = times.getWord(firm, FUTURE_END);
       // A range that the highest value has passed is no longer needed.
-      long startUs = endUs <= highestUs ? timeUs : timesByKey.get(FUTURE_START + firm);
-      timesByKey.put(FUTURE_START + firm, Math.min(startUs, timeUs));
-      timesByKey.put(FUTURE_END + firm, Math.max(endUs, timeUs));
+      long startUs = endUs <= highestUs ? timeUs : times.getWord(firm, FUTURE_START);
+      times.setWord(firm, FUTURE_START, Math.min(startUs, timeUs));
+      times.setWord(firm, FUTURE_END, Math.max(endUs, timeUs));
     }
   }
 }

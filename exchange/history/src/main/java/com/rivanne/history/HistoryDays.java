@@ -114,7 +114,7 @@ public final class HistoryDays {
     if (!idReuseEnabled) {
       idReuseEnabled = true;
       // The current highest IDs also bound those of the days that are closed already.
-      byte[] bounds = keys.getRisingIds().getHighestIds().encodeIds();
+      FirmIdTable bounds = keys.getRisingIds().getHighestIds();
       dayEnds.getEnds().stream()
           .filter(end -> end.day() > 0)
           .forEach(end -> archivedIds.addDay(end.day(), bounds));
@@ -149,7 +149,7 @@ public final class HistoryDays {
     log.startFileAt(log.getOpenBlockNumber());
     keys.getIndex().startDay(log.getOpenBlockNumber());
     if (idReuseEnabled) {
-      archivedIds.addDay(day, keys.getRisingIds().getHighestIds().encodeIds());
+      archivedIds.addDay(day, keys.getRisingIds().getHighestIds());
       getInstrumentIdBounds().endDay(day);
     }
     setDayEnds(
@@ -166,6 +166,13 @@ public final class HistoryDays {
       transactTimes.archiveThrough(getArchivedDay());
       dropArchivedFiles();
     }
+  }
+
+  /** Returns the heap of the bounds on each firm's IDs and transact times. */
+  long estimateHeapBytes() {
+    return archivedIds.estimateHeapBytes()
+        + getInstrumentIdBounds().estimateHeapBytes()
+        + transactTimes.estimateHeapBytes();
   }
 
   DayEnds getDayEnds() {

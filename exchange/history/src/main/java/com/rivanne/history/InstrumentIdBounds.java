@@ -67,8 +67,12 @@ public final class InstrumentIdBounds {
       highestIds.visitCounters(
           (counter, _) ->
               copyId(trackedCounters.get(counter) ? trackedIds : highestIds, bounds, counter));
-      archivedIds.addDay(day, bounds.encodeIds());
+      archivedIds.addDay(day, bounds);
     }
+  }
+
+  long estimateHeapBytes() {
+    return trackedIds.estimateHeapBytes() + archivedIds.estimateHeapBytes();
   }
 
   void archiveThrough(int day) {

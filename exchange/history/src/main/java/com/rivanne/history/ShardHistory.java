@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * queries and pages in flight.
  */
 public final class ShardHistory {
-  private static final int STATE_VERSION = 4;
+  private static final int STATE_VERSION = 5;
+  // Release 0.4.0 wrote it, with all bounds of each closed day in place of their changes.
+  private static final int FIRST_PACKED_VERSION = 4;
   // Releases up to 0.3.0 wrote varint rows: in version 2 until enableVersion2, and then in 3.
   private static final int FIRST_STATE_VERSION = 2;
 
@@ -295,7 +297,7 @@ public final class ShardHistory {
       throw new IllegalStateException(
           "snapshot has " + storedLayout + ", but the node is configured with " + layout);
     }
-    boolean packed = version == STATE_VERSION;
+    boolean packed = version >= FIRST_PACKED_VERSION;
     boolean hasVersion2 = packed ? state.readBoolean() : version > FIRST_STATE_VERSION;
     recorder.restoreState(state);
     if (hasVersion2) {

@@ -57,22 +57,34 @@ record TransactTimeBounds(
 
   void writeTo(ByteWriter writer) {
     writer.writeVarInt(closes.size());
+    FirmTimeRanges earlier = new FirmTimeRanges();
     for (Close close : closes) {
       writer.writeVarInt(close.day());
-      close.times().writeTo(writer);
+      close.times().writeChanges(writer, earlier);
+      earlier = close.times();
     }
     writer.writeVarInt(upgradeDay);
     writer.writeVarLong(beforeUpgradeDayUs);
     writer.writeVarLong(upgradeDayUs);
   }
 
-  static TransactTimeBounds readFrom(ByteReader reader) {
+  /** Leaves the values of the last close in {@code times}, which must be empty. */
+  static TransactTimeBounds readFrom(ByteReader reader, FirmTimeRanges times) {
     return new TransactTimeBounds(
-        ListCodec.readList(
-            reader, close -> new Close(close.readVarInt(), FirmTimeRanges.readFrom(close))),
+        ListCodec.readList(reader, close -> readClose(close, times)),
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarLong());
+  }
+
+  long estimateHeapBytes() {
+    return FirmTimeRanges.estimateHeapBytes(closes.stream().map(Close::times).toList());
+  }
+
+  private static Close readClose(ByteReader reader, FirmTimeRanges times) {
+    int day = reader.readVarInt();
+    times.readChanges(reader);
+    return new Close(day, times.copyRanges());
   }
 
   private TransactTimeBounds withCloses(Stream<Close> newCloses) {

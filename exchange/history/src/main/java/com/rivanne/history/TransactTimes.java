@@ -49,8 +49,9 @@ public final class TransactTimes {
 
   private final Consumer<TransactTimeBounds> boundsListener;
   private final LongSupplier shardTimeUs;
-  private FirmTimeRanges loggedTimes = new FirmTimeRanges();
+  private final FirmTimeRanges loggedTimes = new FirmTimeRanges();
   private TransactTimeBounds bounds = TransactTimeBounds.NONE;
+  private long boundsHeapBytes;
 
   TransactTimes(LongSupplier shardTimeUs, Consumer<TransactTimeBounds> boundsListener) {
     this.shardTimeUs = shardTimeUs;
@@ -100,14 +101,21 @@ public final class TransactTimes {
     FirmTimeRanges capturedTimes = loggedTimes.copyRanges();
     TransactTimeBounds capturedBounds = bounds;
     return writer -> {
-      capturedTimes.writeTo(writer);
+      capturedTimes.writeChanges(writer, new FirmTimeRanges());
       capturedBounds.writeTo(writer);
     };
   }
 
   public void restoreState(ByteReader reader) {
-    loggedTimes = FirmTimeRanges.readFrom(reader);
-    setBounds(TransactTimeBounds.readFrom(reader));
+    // The logged values are applied after the closes, so that they share pages with the last.
+    var logged = new ByteReader(reader.getArray(), reader.getPosition(), reader.getRemaining());
+    new FirmTimeRanges().readChanges(reader);
+    setBounds(TransactTimeBounds.readFrom(reader, loggedTimes));
+    loggedTimes.readChanges(logged);
+  }
+
+  long estimateHeapBytes() {
+    return loggedTimes.estimateHeapBytes() + boundsHeapBytes;
   }
 
   void endDay(int day) {
@@ -123,6 +131,7 @@ public final class TransactTimes {
 
   private void setBounds(TransactTimeBounds value) {
     bounds = value;
+    boundsHeapBytes = value.estimateHeapBytes();
     boundsListener.accept(value);
   }
 
