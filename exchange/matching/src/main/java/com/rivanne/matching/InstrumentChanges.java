@@ -54,6 +54,10 @@ public final class InstrumentChanges {
   private List<ChangeRecord> dueSplits = List.of();
   // Not replicated. It tells a leader to announce the listing again.
   private long tickChangeCount;
+  // Derived from the venue's state.
+  private boolean deferred;
+  // The latest day whose changes have been deferred, or 0. Derived from the open day.
+  private int deferredDay;
 
   /** {@code failureListener} gets the ID of each instrument whose split has failed. */
   InstrumentChanges(
@@ -69,9 +73,11 @@ public final class InstrumentChanges {
     this.failureListener = failureListener;
   }
 
-  /** Returns the first adjusting split of each instrument that has one. */
+  /**
+   * Returns the first adjusting split of each instrument that has one, unless they are deferred.
+   */
   public List<ChangeRecord> getDueSplits() {
-    return dueSplits;
+    return deferred ? List.of() : dueSplits;
   }
 
   public long getTickChangeCount() {
@@ -104,6 +110,11 @@ public final class InstrumentChanges {
    * submission. A delisting withdraws the changes of its instrument that have not started.
    */
   void startDueChanges(int day) {
+    if (deferred) {
+      deferredDay = day;
+      updateDueSplits();
+      return;
+    }
     for (int index = 0; index < records.size(); index++) {
       ChangeRecord record = records.get(index);
       if (record.state() == State.SCHEDULED
@@ -113,6 +124,27 @@ public final class InstrumentChanges {
       }
     }
     withdrawScheduledChanges(this::isDelisted);
+    updateDueSplits();
+  }
+
+  /**
+   * After a restore or recovery, changes wait until the operator has repeated the withdrawals that
+   * may be lost. An instrument with an overdue change is halted, which keeps its book empty.
+   */
+  void setDeferred(boolean value) {
+    if (deferred == value) {
+      return;
+    }
+    deferred = value;
+    int openDay = history.getDays().getOpenDay();
+    deferredDay = deferred ? openDay : 0;
+    records.stream()
+        .filter(record -> record.state() == State.SCHEDULED)
+        .mapToInt(record -> record.change().day())
+        .filter(day -> !deferred && day <= openDay)
+        .distinct()
+        .sorted()
+        .forEachOrdered(this::startDueChanges);
     updateDueSplits();
   }
 
@@ -175,6 +207,7 @@ public final class InstrumentChanges {
         record ->
             record.change().id().equals(command.changeId())
                 && instrumentIds.contains(record.instrumentId()));
+    updateDueSplits();
     return 0;
   }
 
@@ -206,7 +239,7 @@ public final class InstrumentChanges {
 
   private int bookSplit(BookSplit command) {
     ChangeRecord booked = command.split();
-    if (!dueSplits.contains(booked) || epochs.isWindowFull()) {
+    if (!getDueSplits().contains(booked) || epochs.isWindowFull()) {
       return 0;
     }
     int instrumentId = booked.instrumentId();
@@ -258,8 +291,13 @@ public final class InstrumentChanges {
         .filter(record -> record.state() == State.ADJUSTING)
         .forEach(record -> firstByInstrument.putIfAbsent(record.instrumentId(), record));
     dueSplits = List.copyOf(firstByInstrument.values());
+    BitSet haltedIds = new BitSet();
+    firstByInstrument.keySet().forEach(haltedIds::set);
+    records.stream()
+        .filter(record -> record.state() == State.SCHEDULED && record.change().day() <= deferredDay)
+        .forEach(record -> haltedIds.set(record.instrumentId()));
     for (Market market : markets.getMarkets()) {
-      if (market.setAdjusting(firstByInstrument.containsKey(market.getInstrumentId()))) {
+      if (market.setAdjusting(haltedIds.get(market.getInstrumentId()))) {
         markets.publishState(market.getInstrumentId());
       }
     }

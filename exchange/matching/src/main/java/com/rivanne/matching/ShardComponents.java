@@ -2,9 +2,12 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.schedule.VenueState;
+import com.rivanne.codec.ByteReader;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
 import com.rivanne.matching.auction.Auctions;
+import com.rivanne.matching.auction.OrderRefusal;
 import com.rivanne.matching.credit.ShardCredit;
 import com.rivanne.matching.entry.StreamAliases;
 import com.rivanne.settlement.ShardEpochs;
@@ -65,6 +68,9 @@ final class ShardComponents {
     if (!rules.hasLegacyAdmission()) {
       history.enableVersion5();
     }
+    if (rules.hasVersion6Rules()) {
+      auctions.enableVersion6(days::getSchedule);
+    }
   }
 
   /** Applies the entry after which {@code clusterVersion} holds, unless a higher one does. */
@@ -88,10 +94,33 @@ final class ShardComponents {
   }
 
   /** Applies a seal, and ends the auctions that are due. Returns false to suspend the entry. */
-  boolean applySeal(long throughEpoch, long settledEpoch, DaySchedule announced) {
+  boolean applySeal(
+      long throughEpoch, long settledEpoch, DaySchedule announced, OrderRefusal refusal) {
     // A repeated seal can advance the window further, which would split an uncross.
-    return (auctions.isUncrossing() || days.applySeal(throughEpoch, settledEpoch, announced))
-        && (!rules.hasAuctions() || auctions.endDueAuctions(days.getSchedule()));
+    if (!auctions.isUncrossing()) {
+      if (epochs.isWindowFull()) {
+        auctions.advanceClock();
+      }
+      if (!days.applySeal(throughEpoch, settledEpoch, announced)) {
+        return false;
+      }
+    }
+    return !rules.hasAuctions() || auctions.endDueAuctions(days.getSchedule(), refusal);
+  }
+
+  /** Returns false to suspend the entry. */
+  boolean applyVenueState(VenueState announced) {
+    VenueState next = auctions.getVenueState().applyAnnouncement(announced);
+    if (!auctions.applyVenueState(next)) {
+      return false;
+    }
+    commands.getChanges().setDeferred(next.stage() == VenueState.Stage.CLOSED);
+    return true;
+  }
+
+  void restoreVenueState(ByteReader reader) {
+    auctions.restoreVenueState(reader);
+    commands.getChanges().setDeferred(auctions.getVenueState().stage() == VenueState.Stage.CLOSED);
   }
 
   void applyCreditCount(CreditCount count) {

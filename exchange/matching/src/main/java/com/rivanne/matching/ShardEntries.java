@@ -5,6 +5,7 @@ import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.history.BustedFill;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.codec.ByteReader;
@@ -12,6 +13,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.history.VerdictWriter;
 import com.rivanne.history.index.HashKey;
+import com.rivanne.matching.auction.OrderRefusal;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.Timestamps;
 import java.util.List;
@@ -22,7 +24,7 @@ import java.util.List;
  * <pre>
  * entry = 0 config
  *       | 1 flags:u8 fillEpoch:varint requestRecord*
- *       | 2 throughEpoch:varint settledEpoch:varint daySchedule
+ *       | 2 throughEpoch:varint settledEpoch:varint daySchedule [orderRefusal:u8]
  *       | 3
  *       | 4 expectedRevision:signed-varint command
  *       | 5 checkpointRequest
@@ -42,6 +44,7 @@ import java.util.List;
  *       | 19 flags:u8 fillEpoch:varint rows
  *       | 20 bustTrade bustedFill
  *       | 21 creditCount
+ *       | 22 venueState
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -83,7 +86,8 @@ public final class ShardEntries {
     REJECTION,
     REQUEST_ROWS,
     BUST,
-    CREDIT_COUNT
+    CREDIT_COUNT,
+    VENUE_STATE
   }
 
   private ShardEntries() {}
@@ -132,10 +136,26 @@ public final class ShardEntries {
 
   /** Encodes a seal. {@code schedule} must be at least as recent as {@code settledEpoch}. */
   public static byte[] encodeSealEpoch(long throughEpoch, long settledEpoch, DaySchedule schedule) {
+    return encodeSealEpoch(throughEpoch, settledEpoch, schedule, OrderRefusal.NONE);
+  }
+
+  /** As above. A {@code refusal} postpones the uncrosses, and needs cluster version 6. */
+  public static byte[] encodeSealEpoch(
+      long throughEpoch, long settledEpoch, DaySchedule schedule, OrderRefusal refusal) {
     ByteWriter entry = beginEntry(Type.SEAL_EPOCH, 0);
     entry.writeVarLong(throughEpoch);
     entry.writeVarLong(settledEpoch);
     schedule.writeTo(entry);
+    if (refusal != OrderRefusal.NONE) {
+      entry.writeByte(refusal.ordinal());
+    }
+    return entry.toByteArray();
+  }
+
+  /** Encodes a call of {@link VenueState#applyAnnouncement}. */
+  public static byte[] encodeVenueState(VenueState announced) {
+    ByteWriter entry = beginEntry(Type.VENUE_STATE, 0);
+    announced.writeTo(entry);
     return entry.toByteArray();
   }
 

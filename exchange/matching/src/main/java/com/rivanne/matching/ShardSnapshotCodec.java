@@ -64,6 +64,7 @@ final class ShardSnapshotCodec {
         // Needs the last prices, which are in the section before.
         new Section("auctions", shard.auctions::captureState, shard.auctions::restoreState),
         new Section("instrument-changes", changes::captureState, changes::restoreState),
+        new Section("venue-state", shard.auctions::captureVenueState, shard::restoreVenueState),
         new Section("closing-prices", closingPrices::captureState, closingPrices::restoreState),
         new Section(
             "revocations", shard.revocations::captureState, shard.revocations::restoreState),

@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.codec.ByteReader;
@@ -15,6 +16,7 @@ import com.rivanne.history.TransactTimes;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.auction.Auctions;
 import com.rivanne.matching.auction.Market;
+import com.rivanne.matching.auction.OrderRefusal;
 import com.rivanne.matching.book.BookPreloader;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
@@ -244,11 +246,14 @@ public final class ShardState {
       case SWAP_CHECKPOINT -> shard.checkpoints.applySwap(CheckpointRequest.readFrom(entry));
       case REJECTION -> unlistedInstruments.applyRejection(ReferenceRejection.readFrom(entry));
       case SEAL_EPOCH -> {
-        if (!shard.applySeal(
-            entry.readVarLong(), entry.readVarLong(), DaySchedule.readFrom(entry))) {
+        if (!applySeal(entry)) {
           return false;
         }
-        shard.fillLocator.takeSampleIfDue(shard.getRules());
+      }
+      case VENUE_STATE -> {
+        if (!shard.applyVenueState(VenueState.readFrom(entry))) {
+          return false;
+        }
       }
       case CREDIT_COUNT -> shard.applyCreditCount(CreditCount.readFrom(entry));
       case COMMAND -> {
@@ -291,6 +296,19 @@ public final class ShardState {
   public CapturedSnapshot captureSnapshot() {
     batchApplier.requireNoSuspendedEntry();
     return ShardSnapshotCodec.captureSnapshot(shard);
+  }
+
+  private boolean applySeal(ByteReader entry) {
+    long throughEpoch = entry.readVarLong();
+    long settledEpoch = entry.readVarLong();
+    DaySchedule announced = DaySchedule.readFrom(entry);
+    OrderRefusal refusal =
+        entry.hasRemaining() ? entry.readEnum(OrderRefusal.values()) : OrderRefusal.NONE;
+    if (!shard.applySeal(throughEpoch, settledEpoch, announced, refusal)) {
+      return false;
+    }
+    shard.fillLocator.takeSampleIfDue(shard.getRules());
+    return true;
   }
 
   private void raiseVersionWithKey(ByteReader entry, TransactTimes transactTimes) {

@@ -226,7 +226,8 @@ class AuctionPhasesTest {
     "START_OPENING_AUCTION, AUCTION",
     "START_TRADING, TRADING",
     "START_CLOSING_AUCTION, AUCTION",
-    "CLOSE, CLOSED"
+    "CLOSE, CLOSED",
+    "SUSPEND, CLOSED"
   })
   void shouldEnterThePhaseOfAStepAfterAnyEarlierStep(ScheduleAction action, TradingPhase phase) {
     for (ScheduleAction earlierAction : ScheduleAction.values()) {
@@ -245,14 +246,14 @@ class AuctionPhasesTest {
     shard.submitRequest(createBuy("b", 80, 4120));
 
     shard.applyCommand(new RunScheduleStep(1, ScheduleAction.CLOSE, 0));
-    shard.advanceEpochs(1);
+    assertThat(countEpochsToEnd()).isEqualTo(DURATION_EPOCHS + 1);
     var added = new InstrumentConfig(3, "ADDED", 1, TestShard.SHARD);
     shard.applyCommand(
         new ShardCommand.ExtendListing(new Listing(TestShard.FIRM_COUNT, List.of(added)), true));
 
     assertThat(List.of(0, 2, 3)).allMatch(id -> shard.getStatus(id).phase() == TradingPhase.CLOSED);
     assertThat(shard.getStatus(0).closingPrice())
-        .isEqualTo(new ClosingPrice(4120, ClosingPriceSource.AUCTION));
+        .isEqualTo(new ClosingPrice(4120, ClosingPriceSource.LAST_TRADE));
   }
 
   @Test

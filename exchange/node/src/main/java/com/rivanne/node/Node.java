@@ -6,6 +6,7 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.cluster.recovery.ClientAccess;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.gateway.context.Authenticator;
@@ -64,7 +65,9 @@ public final class Node {
     LongFunction<List<byte[]>> firstEntries =
         round ->
             cluster.getNode(nodeId).role() == Role.MATCHING
-                ? List.of(ShardEntries.encodeSkipSequences(RestoreRounds.markAsRestore(round)))
+                ? List.of(
+                    ShardEntries.encodeSkipSequences(RestoreRounds.markAsRestore(round)),
+                    ShardEntries.encodeVenueState(VenueState.DATA_LOSS))
                 : List.of(
                     new LedgerEntry.ChangeAccess(ClientAccess.createForcedClosure(round))
                         .toPayload());

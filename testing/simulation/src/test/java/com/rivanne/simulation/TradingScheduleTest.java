@@ -81,7 +81,8 @@ class TradingScheduleTest {
   @ValueSource(longs = {1, 2, 3})
   void shouldTakeEachStepOnceWhileTheLeadersFail(long seed) {
     startDay(seed);
-    for (ScheduleAction action : ScheduleAction.values()) {
+    for (ScheduleAction action :
+        EnumSet.range(ScheduleAction.START_OPENING_AUCTION, ScheduleAction.CLOSE)) {
       waitForStep(action);
       List<SimulatedNode> leaders =
           scenario.cluster.getNodes().stream().filter(SimulatedNode::isLeading).toList();

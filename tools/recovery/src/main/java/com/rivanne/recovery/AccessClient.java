@@ -50,7 +50,10 @@ public final class AccessClient {
    */
   public CompletableFuture<ClientAccess> reopenVenue(ClientAccess examined) {
     return CompletableFuture.supplyAsync(() -> loop.getTimeNs() + timeout.toNanos(), loop)
-        .thenCompose(this::readShardRoundSum)
+        .thenCompose(
+            deadlineNs ->
+                readShardRoundSum(deadlineNs)
+                    .thenCompose(sum -> awaitPhases(examined, deadlineNs).thenApply(_ -> sum)))
         .thenApplyAsync(
             roundSum ->
                 examined.createReopening(
@@ -110,6 +113,26 @@ public final class AccessClient {
                   .thenCompose(_ -> readShardRoundSum(deadlineNs));
             },
             loop);
+  }
+
+  /** Otherwise clients would trade in the phase of the lost history until the next step applies. */
+  private CompletableFuture<Void> awaitPhases(ClientAccess closure, long deadlineNs) {
+    return AsyncLoop.repeatStep(
+        loop,
+        () ->
+            ledger
+                .confirmReopening(closure)
+                .thenCompose(
+                    response -> {
+                      if (response.readyToReopen()) {
+                        return CompletableFuture.completedFuture(false);
+                      }
+                      if (loop.getTimeNs() >= deadlineNs) {
+                        throw new OperatorException(
+                            "not every shard has entered the phase for now, so the venue stays closed; see 'rivanne status'");
+                      }
+                      return AsyncLoop.waitFor(loop, POLL_INTERVAL).thenApply(_ -> true);
+                    }));
   }
 
   private CompletableFuture<ClientAccess> submitChange(ClientAccess change) {

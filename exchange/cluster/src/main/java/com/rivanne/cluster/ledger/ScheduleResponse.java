@@ -8,10 +8,12 @@ import com.rivanne.codec.ByteWriter;
  * A replica's record of the trading schedule.
  *
  * @param confirmed whether the replica leads, and the read is linearizable
- * @param inEffect whether every shard has applied the step that is due now
+ * @param inEffect whether every shard has applied the step that is due now, and no day close is due
+ * @param readyToReopen whether every shard is in the phase for now, after the confirmation of the
+ *     request; also true if the venue has no such closure
  */
 public record ScheduleResponse(
-    long requestId, boolean confirmed, ScheduleState state, boolean inEffect)
+    long requestId, boolean confirmed, ScheduleState state, boolean inEffect, boolean readyToReopen)
     implements LedgerMessage {
   static final int TYPE = 13;
 
@@ -22,6 +24,7 @@ public record ScheduleResponse(
     writer.writeBoolean(confirmed);
     state.writeTo(writer);
     writer.writeBoolean(inEffect);
+    writer.writeBoolean(readyToReopen);
   }
 
   static ScheduleResponse readFields(ByteReader reader) {
@@ -29,6 +32,7 @@ public record ScheduleResponse(
         reader.readVarLong(),
         reader.readBoolean(),
         ScheduleState.readFrom(reader),
+        reader.readBoolean(),
         reader.readBoolean());
   }
 }

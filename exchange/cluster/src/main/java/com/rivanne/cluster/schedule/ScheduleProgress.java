@@ -6,6 +6,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import java.time.LocalDate;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param step what every shard must apply
  * @param timeMs the Unix time of the decision. No step follows while the clock is before it.
  * @param sessionDate the local date of the latest session, or null if the step follows none
- * @param day the trading day that was open for this step
+ * @param day the trading day in which the session runs, or in which it has ended
  */
 public record ScheduleProgress(
     RunScheduleStep step, long timeMs, @Nullable LocalDate sessionDate, int day) {
+  /** A step is identified by its action and its session's date, whatever its number. */
+  public boolean isSameStep(@Nullable ScheduleProgress other) {
+    return other != null
+        && step.action() == other.step.action()
+        && Objects.equals(sessionDate, other.sessionDate);
+  }
+
   public static @Nullable ScheduleProgress readNullable(ByteReader reader) {
     RunScheduleStep step = readNullableStep(reader);
     return step == null
@@ -41,7 +49,7 @@ public record ScheduleProgress(
     }
   }
 
-  public static @Nullable RunScheduleStep readNullableStep(ByteReader reader) {
+  private static @Nullable RunScheduleStep readNullableStep(ByteReader reader) {
     if (!reader.readBoolean()) {
       return null;
     }
@@ -52,7 +60,7 @@ public record ScheduleProgress(
     throw new MalformedDataException("expected a step of the schedule, found " + command);
   }
 
-  public static void writeNullableStep(ByteWriter writer, @Nullable RunScheduleStep step) {
+  private static void writeNullableStep(ByteWriter writer, @Nullable RunScheduleStep step) {
     writer.writeBoolean(step != null);
     if (step != null) {
       step.writeTo(writer);

@@ -7,7 +7,6 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,8 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
 
   /**
    * Returns the step that is due, or null. After an outage that is the current phase, without those
-   * in between, except that a session always ends and closes its day before another one starts.
+   * in between, except that a session always ends and closes its day before another one starts. If
+   * the operator has closed a day during the session, it is the same step with the next day.
    *
    * @param calendar with any pending close
    */
@@ -65,43 +65,30 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
     if (choice.revision() == 0 || (progress != null && timeMs < progress.timeMs())) {
       return null;
     }
-    TradingSchedule schedule = choice.schedule();
-    Instant time = Instant.ofEpochMilli(timeMs);
-    ScheduleAction previous = progress == null ? null : progress.step().action();
-    boolean isSessionOver = isSessionOver(timeMs, calendar);
-    ScheduleAction action =
-        schedule == null ? ScheduleAction.START_TRADING : schedule.findAction(time);
-    if (isSessionOver) {
-      action = ScheduleAction.CLOSE;
+    ScheduleProgress next = createStep(timeMs, calendar);
+    if (progress == null) {
+      return next;
     }
-    LocalDate sessionDate = progress == null ? null : progress.sessionDate();
-    if (schedule == null || action != ScheduleAction.CLOSE) {
-      sessionDate = schedule == null ? null : schedule.getDate(time);
+    if (next.isSameStep(progress)) {
+      return next.day() == progress.day() ? null : next;
     }
-    boolean isCurrent =
-        progress != null
-            && action == previous
-            && Objects.equals(sessionDate, progress.sessionDate());
-    // Orders of a new session would expire with the closing day.
-    if (isCurrent || (previous == ScheduleAction.CLOSE && calendar.isClosing())) {
-      return null;
-    }
-    // The time keeps the number above those that a restore has made the ledger forget.
-    var step =
-        new RunScheduleStep(
-            Math.max(getStepNumber() + 1, timeMs),
-            action,
-            schedule == null ? 0 : schedule.randomEndSeconds() * EPOCHS_PER_SECOND);
-    return new ScheduleProgress(step, timeMs, sessionDate, calendar.schedule().closingDay() + 1);
+    // Orders of a new session, or of a closing auction, would expire with the closing day.
+    boolean awaitsDayClose =
+        isClosed(progress) || next.step().action() == ScheduleAction.START_CLOSING_AUCTION;
+    return awaitsDayClose && calendar.isClosing() ? null : next;
   }
 
   /** Returns the day to close once every shard has completed the latest step, or 0. */
   public int findDayToClose(long timeMs, TradingCalendar calendar) {
-    return progress != null
-            && progress.step().action() == ScheduleAction.CLOSE
-            && isSessionOver(timeMs, calendar)
+    return progress != null && isClosed(progress) && isSessionOver(timeMs, calendar)
         ? progress.day()
         : 0;
+  }
+
+  /** Returns the state after the step that is due, if any. */
+  public ScheduleState applyDueStep(long timeMs, TradingCalendar calendar) {
+    ScheduleProgress next = planStep(timeMs, calendar);
+    return next == null ? this : new ScheduleState(choice, next);
   }
 
   public static ScheduleState readFrom(ByteReader reader) {
@@ -114,6 +101,40 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
     ScheduleProgress.writeNullable(writer, progress);
   }
 
+  private ScheduleProgress createStep(long timeMs, TradingCalendar calendar) {
+    TradingSchedule schedule = choice.schedule();
+    Instant time = Instant.ofEpochMilli(timeMs);
+    ScheduleAction action = ScheduleAction.START_TRADING;
+    LocalDate sessionDate = null;
+    int day = calendar.schedule().closingDay() + 1;
+    int randomEpochs = 0;
+    if (schedule != null) {
+      action = schedule.findAction(time);
+      sessionDate = schedule.getDate(time);
+      randomEpochs = schedule.randomEndSeconds() * EPOCHS_PER_SECOND;
+      if (action == ScheduleAction.CLOSE || isSessionOver(timeMs, calendar)) {
+        action = selectClosingAction(schedule, time);
+        sessionDate = progress == null ? null : progress.sessionDate();
+        // A session ends in the day in which it last ran, even if that has been closed since.
+        day = progress == null ? day : progress.day();
+      }
+    }
+    // The time keeps the number above those that a restore has made the ledger forget.
+    var step = new RunScheduleStep(Math.max(getStepNumber() + 1, timeMs), action, randomEpochs);
+    return new ScheduleProgress(step, timeMs, sessionDate, day);
+  }
+
+  private ScheduleAction selectClosingAction(TradingSchedule schedule, Instant time) {
+    if (progress != null && isClosed(progress)) {
+      return progress.step().action();
+    }
+    return progress != null
+            && progress.sessionDate() != null
+            && schedule.hasSessionClosed(progress.sessionDate(), time)
+        ? ScheduleAction.CLOSE
+        : ScheduleAction.SUSPEND;
+  }
+
   /** Returns whether the latest session has passed its day close, and still awaits it. */
   private boolean isSessionOver(long timeMs, TradingCalendar calendar) {
     TradingSchedule schedule = choice.schedule();
@@ -121,7 +142,10 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
         && progress != null
         && progress.sessionDate() != null
         && timeMs >= schedule.getDayCloseTime(progress.sessionDate()).toEpochMilli()
-        && (progress.step().action() != ScheduleAction.CLOSE
-            || progress.day() >= calendar.getOpenDay());
+        && (!isClosed(progress) || progress.day() >= calendar.getOpenDay());
+  }
+
+  private static boolean isClosed(ScheduleProgress progress) {
+    return progress.step().action().closesInstruments();
   }
 }

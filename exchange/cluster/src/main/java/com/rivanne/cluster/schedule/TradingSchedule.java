@@ -89,6 +89,12 @@ public record TradingSchedule(
         .filter(transition -> transition.time().isAfter(time));
   }
 
+  /** Returns whether {@code date} has a session, whose close is not after {@code time}. */
+  boolean hasSessionClosed(LocalDate date, Instant time) {
+    return streamTransitions(date)
+        .anyMatch(next -> next.action() == ScheduleAction.CLOSE && !next.time().isAfter(time));
+  }
+
   /**
    * Returns when the trading day of a session on {@code date} closes, even if that is a holiday.
    */

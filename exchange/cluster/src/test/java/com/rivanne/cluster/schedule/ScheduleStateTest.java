@@ -44,7 +44,7 @@ class ScheduleStateTest {
 
     assertThat(runEveryMinute("2027-03-12T00:00", "2027-03-17T00:00"))
         .containsExactly(
-            "2027-03-12T00:00 CLOSE",
+            "2027-03-12T00:00 SUSPEND",
             "2027-03-12T14:00 START_OPENING_AUCTION",
             "2027-03-12T14:30 START_TRADING",
             "2027-03-12T20:55 START_CLOSING_AUCTION",
@@ -128,7 +128,7 @@ class ScheduleStateTest {
             Set.of(LocalDate.of(2027, 3, 8)), "09:00", "09:30", "15:55", "16:00", "16:30"),
         "2027-03-08T17:00");
     assertThat(runEveryMinute("2027-03-08T17:00", "2027-03-09T00:00"))
-        .containsExactly("2027-03-08T17:00 CLOSE", "2027-03-08T21:30 day 1");
+        .containsExactly("2027-03-08T17:00 SUSPEND", "2027-03-08T21:30 day 1");
   }
 
   @Test

@@ -10,8 +10,9 @@ import com.rivanne.cluster.control.AuctionId;
 import com.rivanne.cluster.control.AuctionOverview;
 import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.cluster.control.ShardCommand;
-import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.schedule.ScheduleProgress;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.ShardHistory;
@@ -22,9 +23,9 @@ import com.rivanne.protocol.TradingPhase;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,11 @@ public final class Auctions {
   private final AuctionClock clock;
   private final Uncrosser uncrosser;
   private final ClosingPriceLog closingPrices = new ClosingPriceLog();
+  private final PhaseChanger phases;
   private @Nullable RunScheduleStep latestStep;
+  private VenueState venue = VenueState.INITIAL;
+  // Null before cluster version 6.
+  private @Nullable Supplier<DaySchedule> daySchedule;
 
   /**
    * @param markets a live view, in an order that is the same on every replica
@@ -59,6 +64,17 @@ public final class Auctions {
     this.effects = effects;
     clock = new AuctionClock(epochs, history);
     uncrosser = new Uncrosser(orders, history, clock, effects);
+    phases = new PhaseChanger(clock, uncrosser, effects);
+  }
+
+  /** {@code scheduleSource} returns the shard's latest schedule of trading days. */
+  public void enableVersion6(Supplier<DaySchedule> scheduleSource) {
+    daySchedule = scheduleSource;
+  }
+
+  /** Returns what the shard has applied of the ledger's announcements. */
+  public VenueState getVenueState() {
+    return venue;
   }
 
   /** Returns whether the current entry is suspended with a book partly uncrossed. */
@@ -71,9 +87,9 @@ public final class Auctions {
     return latestStep == null ? 0 : latestStep.step();
   }
 
-  /** Returns whether an opening or closing auction that is not halted still waits for its end. */
+  /** Returns whether a scheduled day close must wait for an auction. */
   public boolean hasUnfinishedStep() {
-    return isUncrossing() || markets.stream().anyMatch(Market::awaitsScheduledEnd);
+    return isUncrossing() || markets.stream().anyMatch(Market::delaysDayClose);
   }
 
   public ClosingPriceLog getClosingPrices() {
@@ -90,6 +106,7 @@ public final class Auctions {
     if (!uncrosser.hasTasks()) {
       // Every auction follows a command, at least the one that set its ranges.
       history.getRecorder().finishLegacyBlock();
+      advanceClock();
       switch (command) {
         case StartAuctions start ->
             visitMarkets(start.instrumentIds(), market -> startAuction(market, start));
@@ -97,11 +114,38 @@ public final class Auctions {
         case SetRanges ranges ->
             visitMarkets(ranges.instrumentIds(), market -> setRanges(market, ranges));
         case SetClosed(var instrumentIds, boolean closed) ->
-            visitMarkets(instrumentIds, market -> setClosed(market, closed));
+            visitMarkets(instrumentIds, market -> phases.applyClosedCommand(market, closed));
         case RunScheduleStep step -> runStep(step);
       }
     }
     return uncrosser.runTasks();
+  }
+
+  /** Takes the step of {@code next}, unless it has. Returns false as {@link #applyCommand} does. */
+  public boolean applyVenueState(VenueState next) {
+    ScheduleProgress progress = next.progress();
+    if (progress != null
+        && !progress.isSameStep(venue.progress())
+        && !applyCommand(progress.step())) {
+      return false;
+    }
+    venue = next;
+    advanceClock();
+    return true;
+  }
+
+  /**
+   * Counts an epoch that an entry other than a seal has sealed. Call before anything that depends
+   * on the time, and before a seal that ends a full window. Does nothing before cluster version 6.
+   */
+  public void advanceClock() {
+    if (daySchedule != null) {
+      boolean isVenueOpen = venue.stage() == VenueState.Stage.OPEN;
+      long epochCount = clock.advanceTime(daySchedule.get().closeEpoch(), isVenueOpen);
+      if (epochCount > 0) {
+        extendHaltedAuctions(epochCount);
+      }
+    }
   }
 
   /**
@@ -109,34 +153,39 @@ public final class Auctions {
    *
    * @param schedule the shard's latest schedule of trading days
    */
-  public boolean endDueAuctions(DaySchedule schedule) {
+  public boolean endDueAuctions(DaySchedule schedule, OrderRefusal refusal) {
     if (!uncrosser.hasTasks()) {
       closingPrices.removeDaysThrough(schedule.archivedDay());
-      long epochCount = clock.advanceTime(schedule.closeEpoch());
-      for (Market market : markets) {
-        if (market.getEndTime() != Market.NO_END && market.getPhase() == TradingPhase.HALTED) {
-          long minEndTime = clock.getTime() + 1 + AuctionClock.RECOVERY_EPOCHS;
-          market.setEnd(
-              Math.max(market.getEndTime() + epochCount, minEndTime), market.isExtensible());
-        }
-        uncrossIfDue(market);
+      if (hasVersion6Rules()) {
+        advanceClock();
+      } else {
+        extendHaltedAuctions(clock.addEpochs(schedule.closeEpoch(), Long.MAX_VALUE));
       }
+      switch (refusal) {
+        case NONE -> {}
+        case HEAP_FULL -> clock.postponeUncrossesForHeap();
+        case DISK_FULL, NO_GATEWAY -> clock.postponeUncrosses();
+      }
+      markets.forEach(this::uncrossIfDue);
     }
     return uncrosser.runTasks();
   }
 
   /** Call for each batch whose orders the shard refuses for lack of space. */
   public void postponeUncrosses() {
-    clock.postponeUncrosses();
+    if (hasVersion6Rules()) {
+      // The next seal tells whether the cause is a disk.
+      clock.postponeUncrossesForHeap();
+    } else {
+      clock.postponeUncrosses();
+    }
   }
 
   /** Starts a volatility auction of a market that is trading and has ranges. */
   public void interruptTrading(Market market) {
-    VolatilityRanges ranges = Objects.requireNonNull(market.getRanges());
-    changeAuction(market, AuctionType.VOLATILITY);
-    market.setEnd(
-        clock.drawEndTime(market.getInstrumentId(), ranges.durationEpochs(), ranges.randomEpochs()),
-        /* mayExtend= */ true);
+    advanceClock();
+    phases.changeAuction(market, AuctionType.VOLATILITY);
+    phases.scheduleEnd(market, 0);
   }
 
   /** Gives a newly listed market the phase of the schedule's latest step. */
@@ -150,7 +199,7 @@ public final class Auctions {
   public void closeDay(int day) {
     List<InstrumentClose> closes = new ArrayList<>();
     for (Market market : markets) {
-      if (market.getAuctionType() == AuctionType.CLOSING) {
+      if (market.closesAfterAuction()) {
         market.finishAuction();
         effects.publishState(market.getInstrumentId());
       }
@@ -180,6 +229,36 @@ public final class Auctions {
     markets.forEach(market -> market.restoreState(reader));
   }
 
+  /** As {@link #captureState}, for the state that cluster version 6 has added. */
+  public Consumer<ByteWriter> captureVenueState() {
+    ByteWriter state = new ByteWriter();
+    venue.writeTo(state);
+    clock.writeDelays(state);
+    markets.forEach(market -> state.writeByte(market.getNextPhase().ordinal()));
+    return writer -> writer.writeBytes(state);
+  }
+
+  public void restoreVenueState(ByteReader reader) {
+    venue = VenueState.readFrom(reader);
+    clock.restoreDelays(reader);
+    markets.forEach(market -> market.setNextPhase(reader.readEnum(NextPhase.values())));
+  }
+
+  private boolean hasVersion6Rules() {
+    return daySchedule != null;
+  }
+
+  private void extendHaltedAuctions(long epochCount) {
+    for (Market market : markets) {
+      if (market.getEndTime() != Market.NO_END && market.getPhase() == TradingPhase.HALTED) {
+        long minEndTime = clock.getTime() + 1 + AuctionClock.RECOVERY_EPOCHS;
+        market.setEnd(
+            Math.max(market.getEndTime() + epochCount, minEndTime), market.isExtensible());
+        phases.onHaltedEpoch(market);
+      }
+    }
+  }
+
   private void visitMarkets(List<Integer> instrumentIds, Consumer<Market> visitor) {
     instrumentIds.stream()
         .map(findMarket::apply)
@@ -189,7 +268,11 @@ public final class Auctions {
 
   private void startAuction(Market market, StartAuctions command) {
     market.getPrices().setReferences(command.referencePrice());
-    restartAuction(market, command.type());
+    if (hasVersion6Rules()) {
+      phases.applyStartCommand(market, command.type());
+    } else {
+      phases.restartAuction(market, command.type());
+    }
   }
 
   private void setRanges(Market market, SetRanges command) {
@@ -197,28 +280,21 @@ public final class Auctions {
     market.getPrices().setRanges(command.ranges());
   }
 
-  private void setClosed(Market market, boolean closed) {
-    if (market.getAuctionType() == null && market.isClosed() != closed) {
-      market.setClosed(closed);
-      effects.publishState(market.getInstrumentId());
-    }
-  }
-
   private void endAuction(AuctionId auction) {
     Market market = findMarket.apply(auction.instrumentId());
     if (market != null
         && market.getAuctionType() != null
         && market.getAuctionCount() == auction.number()) {
-      market.setEnd(clock.getTime(), /* mayExtend= */ false);
+      // A repeat must not restart the wait for a full heap.
+      long endTime = hasVersion6Rules() ? market.getEndTime() : Market.NO_END;
+      market.setEnd(Math.min(endTime, clock.getTime()), /* mayExtend= */ false);
       uncrossIfDue(market);
     }
   }
 
   private void uncrossIfDue(Market market) {
-    if (market.getEndTime() <= clock.getTime()
-        && market.getPhase() == TradingPhase.AUCTION
-        && clock.allowsUncross()) {
-      uncrosser.addUncross(market);
+    if (clock.allowsUncross(market) && market.getPhase() != TradingPhase.HALTED) {
+      uncrosser.addUncross(market, () -> phases.enterNextPhase(market));
     }
   }
 
@@ -232,47 +308,10 @@ public final class Auctions {
   }
 
   private void applyStep(Market market, RunScheduleStep step) {
-    AuctionType type = market.getAuctionType();
-    switch (step.action()) {
-      case START_OPENING_AUCTION -> restartAuction(market, AuctionType.OPENING);
-      case START_TRADING -> {
-        if (type == AuctionType.OPENING || type == AuctionType.CLOSING) {
-          scheduleEnd(market, AuctionType.OPENING, step.randomEpochs());
-        }
-        setClosed(market, false);
-      }
-      case START_CLOSING_AUCTION -> restartAuction(market, AuctionType.CLOSING);
-      case CLOSE -> {
-        if (type != null) {
-          scheduleEnd(market, AuctionType.CLOSING, step.randomEpochs());
-        }
-        setClosed(market, true);
-      }
-    }
-  }
-
-  private void scheduleEnd(Market market, AuctionType type, int randomEpochs) {
-    changeAuction(market, type);
-    if (market.getEndTime() == Market.NO_END) {
-      market.setEnd(
-          clock.drawEndTime(market.getInstrumentId(), 0, randomEpochs), /* mayExtend= */ true);
-    }
-  }
-
-  /** Leaves the market in an auction of {@code type} that has no end. */
-  private void restartAuction(Market market, AuctionType type) {
-    changeAuction(market, type);
-    market.setEnd(Market.NO_END, /* mayExtend= */ false);
-  }
-
-  private void changeAuction(Market market, AuctionType type) {
-    AuctionType previousType = market.getAuctionType();
-    if (previousType != type) {
-      market.startAuction(type);
-      effects.publishState(market.getInstrumentId());
-      if (previousType != null) {
-        uncrosser.addTakeover(market);
-      }
+    if (hasVersion6Rules()) {
+      phases.applyStep(market, step);
+    } else {
+      LegacyPhaseChanger.applyStep(phases, market, step);
     }
   }
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One instrument's phase, running auction, prices and volatility ranges. A halt covers the phase
- * and leaves it as it is, so a crossed book resumes in its auction. Owned by the shard's event
- * loop.
+ * and leaves it as it is, so a crossed book resumes in its auction. A closed market can have an
+ * auction too, which takes no orders. Owned by the shard's event loop.
  */
 public final class Market {
   /** The end of an auction that waits for a command. */
@@ -40,6 +40,7 @@ public final class Market {
   // A time of the AuctionClock.
   private long endTime = NO_END;
   private boolean extensible;
+  private NextPhase nextPhase = NextPhase.DEFAULT;
   // Not replicated. It only saves a scan of the book.
   private boolean mayHaveAuctionOnlyOrders;
 
@@ -64,13 +65,13 @@ public final class Market {
     if (halted || adjusting) {
       return TradingPhase.HALTED;
     }
-    if (auctionType != null) {
-      return TradingPhase.AUCTION;
+    if (closed) {
+      return TradingPhase.CLOSED;
     }
-    return closed ? TradingPhase.CLOSED : TradingPhase.TRADING;
+    return auctionType == null ? TradingPhase.TRADING : TradingPhase.AUCTION;
   }
 
-  /** Returns the type of the running auction, which may be halted, or null. */
+  /** Returns the type of the running auction, which may be halted or closed, or null. */
   public @Nullable AuctionType getAuctionType() {
     return auctionType;
   }
@@ -124,7 +125,7 @@ public final class Market {
   /** Takes a fill, whose bust is in {@code busts}, out of the closing price. */
   public void excludeBustedFill(long fillSequence, BustTable busts) {
     prices.getUnbustedTrades().onBust(instrumentId, book, fillSequence, busts);
-    if (closed) {
+    if (closed && auctionType == null) {
       prices.publishClosingPrice();
     }
   }
@@ -139,7 +140,7 @@ public final class Market {
 
   void setClosed(boolean value) {
     closed = value;
-    if (value) {
+    if (value && auctionType == null) {
       prices.publishClosingPrice();
     }
     updateRestriction();
@@ -171,10 +172,30 @@ public final class Market {
     return endTime;
   }
 
-  boolean awaitsScheduledEnd() {
-    return endTime != NO_END
-        && !halted
-        && (auctionType == AuctionType.OPENING || auctionType == AuctionType.CLOSING);
+  /** Returns whether the market has a closed auction without an end. */
+  boolean isSuspended() {
+    return closed && auctionType != null && endTime == NO_END;
+  }
+
+  /** Returns whether the running auction is the last one of the session. */
+  boolean closesAfterAuction() {
+    return auctionType != null
+        && (closed || auctionType == AuctionType.CLOSING || nextPhase == NextPhase.CLOSED);
+  }
+
+  /** Returns whether a scheduled day close must wait for the running auction. */
+  boolean delaysDayClose() {
+    return !halted
+        && !isSuspended()
+        && (closesAfterAuction() || (auctionType == AuctionType.OPENING && endTime != NO_END));
+  }
+
+  NextPhase getNextPhase() {
+    return nextPhase;
+  }
+
+  void setNextPhase(NextPhase value) {
+    nextPhase = value;
   }
 
   boolean isExtensible() {
@@ -201,7 +222,10 @@ public final class Market {
   /** Call once the book is uncrossed and has only limit orders for the day. */
   void finishAuction() {
     book.stopCollecting();
-    boolean closing = auctionType == AuctionType.CLOSING;
+    boolean closing = closesAfterAuction();
+    if (nextPhase == NextPhase.CLOSED && auctionType != AuctionType.CLOSING) {
+      nextPhase = NextPhase.DEFAULT;
+    }
     auctionType = null;
     mayHaveAuctionOnlyOrders = false;
     setEnd(NO_END, false);

@@ -48,9 +48,14 @@ final class Uncrosser {
     return !tasks.isEmpty();
   }
 
-  /** Queues the end of the running auction, or its extension. */
-  void addUncross(Market market) {
+  /** Queues the end of the running auction, or its extension, and then {@code continuation}. */
+  void addUncross(Market market, Runnable continuation) {
     tasks.addLast(new Uncross(market)::runStep);
+    tasks.addLast(
+        () -> {
+          continuation.run();
+          return true;
+        });
   }
 
   /** Queues the cancellation of the orders whose time in force the running auction lacks. */

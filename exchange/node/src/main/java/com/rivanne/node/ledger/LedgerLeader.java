@@ -1,7 +1,6 @@
 package com.rivanne.node.ledger;
 
 import com.rivanne.cluster.credit.ExposureReport;
-import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.replication.Replica;
@@ -13,6 +12,7 @@ import com.rivanne.settlement.SealQuorum;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +47,7 @@ final class LedgerLeader implements SettlementLink.Listener {
       Replica replica,
       Ledger ledger,
       CreditCollector credit,
+      BooleanSupplier isRecovering,
       Runnable resumeApply) {
     this.resumeApply = resumeApply;
     this.loop = context.loop();
@@ -56,7 +57,7 @@ final class LedgerLeader implements SettlementLink.Listener {
     term = replica.getTerm();
     proposer = new EpochProposer(replica, ledger.getSettledEpoch());
     collector = new DeltaCollector(context, ledger, proposer, this::onBuildProgress);
-    scheduleRunner = new ScheduleRunner(context, replica, ledger);
+    scheduleRunner = new ScheduleRunner(context, replica, ledger, isRecovering);
     this.credit = credit;
     advanceTask = new DeferredTask(loop, this::advanceSettlement);
     cutEpoch = ledger.getSettledEpoch();
@@ -66,8 +67,8 @@ final class LedgerLeader implements SettlementLink.Listener {
     return term;
   }
 
-  boolean isScheduleInEffect() {
-    return scheduleRunner.isInEffect();
+  ScheduleRunner getScheduleRunner() {
+    return scheduleRunner;
   }
 
   void startLeading() {
@@ -173,7 +174,6 @@ final class LedgerLeader implements SettlementLink.Listener {
   }
 
   private void sendCut(SettlementLink link) {
-    ScheduleProgress progress = ledger.getTradingSchedule().progress();
     link.sendMessage(
         new Cut(
             cutEpoch,
@@ -181,7 +181,7 @@ final class LedgerLeader implements SettlementLink.Listener {
             replica.isDiskSpaceLow(),
             ledger.getCalendar().schedule(),
             term,
-            progress == null ? null : progress.step(),
+            scheduleRunner.getVenueState(),
             credit.getCount()));
   }
 

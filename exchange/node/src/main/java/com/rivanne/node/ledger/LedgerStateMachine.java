@@ -134,14 +134,20 @@ final class LedgerStateMachine implements StateMachine {
           new LedgerEntry.ChangeSchedule(change, TimeUnit.MICROSECONDS.toMillis(timeUs))
               .toPayload());
     }
+    if (leader != null) {
+      leader.getScheduleRunner().confirmReopening(request.confirmedRevision());
+    }
     replica.confirmRead(
-        confirmed ->
-            callback.accept(
-                new ScheduleResponse(
-                    request.requestId(),
-                    confirmed,
-                    ledger.getTradingSchedule(),
-                    leader != null && leader.isScheduleInEffect())));
+        confirmed -> {
+          ScheduleRunner runner = leader == null ? null : leader.getScheduleRunner();
+          callback.accept(
+              new ScheduleResponse(
+                  request.requestId(),
+                  confirmed,
+                  ledger.getTradingSchedule(),
+                  runner != null && runner.isInEffect(),
+                  runner != null && runner.isReadyToReopen(request.confirmedRevision())));
+        });
   }
 
   /** Answers with the firms' exposures, which only the leader has. */
@@ -210,7 +216,9 @@ final class LedgerStateMachine implements StateMachine {
       resumeApply();
     }
     if (leader == null && canSettle) {
-      leader = new LedgerLeader(context, replica, ledger, credit, this::resumeApply);
+      leader =
+          new LedgerLeader(
+              context, replica, ledger, credit, credentials::isRecovering, this::resumeApply);
       leader.startLeading();
     }
   }

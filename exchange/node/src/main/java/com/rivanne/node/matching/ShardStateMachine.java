@@ -1,11 +1,11 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.recovery.RecoveryTarget;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
@@ -15,6 +15,7 @@ import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
+import com.rivanne.matching.auction.OrderRefusal;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.node.sealing.SealableShard;
 import com.rivanne.replication.CapturedSnapshot;
@@ -194,6 +195,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     List<byte[]> entries = new ArrayList<>();
     entries.add(createVersionEntry(ClusterVersions.MIN_WRITABLE));
     entries.add(ShardEntries.encodeSkipSequences(RestoreRounds.markAsRecovery(recoveryRound)));
+    entries.add(ShardEntries.encodeVenueState(VenueState.DATA_LOSS));
     // The kept log can end any number of days before the settled epoch.
     for (ClosedDay day : target.calendar().closedDays()) {
       if (day.closeEpoch() > getEpochs().getSettledEpoch()) {
@@ -250,13 +252,14 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   @Override
   public boolean proposeSeal(long throughEpoch, long settledEpoch, DaySchedule schedule) {
-    byte[] payload = ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch, schedule);
+    byte[] payload =
+        ShardEntries.encodeSealEpoch(throughEpoch, settledEpoch, schedule, findOrderRefusal());
     return replica.proposeEntry(addTime(payload)) != Replica.NOT_PROPOSED;
   }
 
   @Override
-  public long getScheduleStep() {
-    return state.getAuctions().getScheduleStep();
+  public VenueState getVenueState() {
+    return state.getAuctions().getVenueState();
   }
 
   @Override
@@ -265,11 +268,10 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
-  public boolean proposeScheduleStep(RunScheduleStep step) {
+  public boolean proposeVenueState(VenueState announced) {
     return state.isConfigured()
-        && state.getClusterVersion() >= ClusterVersions.V5
-        && replica.proposeEntry(
-                addTime(ShardEntries.encodeCommand(ShardEntries.ANY_REVISION, step)))
+        && state.getClusterVersion() >= ClusterVersions.V6
+        && replica.proposeEntry(addTime(ShardEntries.encodeVenueState(announced)))
             != Replica.NOT_PROPOSED;
   }
 
@@ -289,6 +291,17 @@ final class ShardStateMachine implements StateMachine, SealableShard {
         && replica.proposeEntry(
                 ShardEntries.encodeCreditCount(count.selectShard(replica.getGroupId())))
             != Replica.NOT_PROPOSED;
+  }
+
+  /** A leader refuses orders without a log entry, so only its seals tell the auctions. */
+  private OrderRefusal findOrderRefusal() {
+    if (context.sealer().isLedgerSpaceLow() || replica.isDiskSpaceLow()) {
+      return OrderRefusal.DISK_FULL;
+    }
+    if (getConnectivity() == 0) {
+      return OrderRefusal.NO_GATEWAY;
+    }
+    return replica.isMemoryLow() ? OrderRefusal.HEAP_FULL : OrderRefusal.NONE;
   }
 
   private byte[] addTime(byte[] payload) {

@@ -1,8 +1,8 @@
 package com.rivanne.node.sealing;
 
-import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.DivergenceException;
@@ -11,8 +11,8 @@ import com.rivanne.transport.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one shard's leader proposes a seal, and through which epoch, and passes on the steps
- * of the trading schedule and the counts of credit. Owned by the shard's event loop.
+ * Decides when one shard's leader proposes a seal, and through which epoch, and passes on the
+ * venue's state and the counts of credit. Owned by the shard's event loop.
  *
  * <p>While cuts arrive, the target is the last cut. After a grace period without one, it is the
  * last cut plus the epoch durations since. Counting from the shard's own seals instead would let
@@ -34,8 +34,8 @@ final class SealPacer {
   private long proposedTerm;
   private long proposedThroughEpoch;
   private long proposedSettledEpoch;
-  private long proposedStepTerm;
-  private long proposedStepNumber;
+  private long proposedVenueTerm;
+  private VenueState proposedVenue = VenueState.INITIAL;
   private long proposedCountTerm;
   private long proposedCountId;
   private boolean checkingRollback;
@@ -51,8 +51,9 @@ final class SealPacer {
       return;
     }
     recordCut(cut, loop.getTimeNs());
+    // A closure must precede the seal, which can end auctions and start instrument changes.
+    proposeVenueStateIfDue(cut.venue());
     proposeSealIfDue(cut.settledEpoch(), cut.schedule());
-    proposeStepIfDue(cut.step());
     proposeCountIfDue(cut.creditCount());
   }
 
@@ -97,16 +98,15 @@ final class SealPacer {
     }
   }
 
-  /** Every cut repeats the step, so a new leader proposes one that its predecessor has missed. */
-  private void proposeStepIfDue(@Nullable RunScheduleStep step) {
+  /** Every cut repeats the state, so a new leader proposes one that its predecessor has missed. */
+  private void proposeVenueStateIfDue(VenueState announced) {
     Replica replica = shard.getReplica();
-    if (step != null
-        && replica.isLeader()
-        && step.step() > shard.getScheduleStep()
-        && (proposedStepTerm != replica.getTerm() || step.step() > proposedStepNumber)
-        && shard.proposeScheduleStep(step)) {
-      proposedStepTerm = replica.getTerm();
-      proposedStepNumber = step.step();
+    if (replica.isLeader()
+        && !shard.getVenueState().applyAnnouncement(announced).equals(shard.getVenueState())
+        && (proposedVenueTerm != replica.getTerm() || !announced.equals(proposedVenue))
+        && shard.proposeVenueState(announced)) {
+      proposedVenueTerm = replica.getTerm();
+      proposedVenue = announced;
     }
   }
 

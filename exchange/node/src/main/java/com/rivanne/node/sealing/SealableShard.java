@@ -1,9 +1,9 @@
 package com.rivanne.node.sealing;
 
-import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.ShardEpochs;
 import org.jspecify.annotations.Nullable;
@@ -27,18 +27,18 @@ public interface SealableShard {
    */
   boolean proposeSeal(long throughEpoch, long settledEpoch, DaySchedule schedule);
 
-  /** Returns the number of the trading schedule's latest applied step, or 0. */
-  default long getScheduleStep() {
-    return 0;
+  /** Returns what the replica has applied of the ledger's announcements. */
+  default VenueState getVenueState() {
+    return VenueState.INITIAL;
   }
 
-  /** Returns whether an opening or closing auction is due to end, and has not uncrossed yet. */
+  /** Returns whether a scheduled day close must wait for an auction. */
   default boolean hasEndingAuctions() {
     return false;
   }
 
   /** Returns false if the replica refused the proposal, or cannot apply it yet. */
-  default boolean proposeScheduleStep(RunScheduleStep step) {
+  default boolean proposeVenueState(VenueState announced) {
     return false;
   }
 

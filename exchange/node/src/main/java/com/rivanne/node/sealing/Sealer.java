@@ -151,7 +151,7 @@ public final class Sealer {
           replica.getGroupId(),
           shard.getEpochs().getSealedEpoch(),
           replica.getVoterIds(),
-          shard.getScheduleStep(),
+          shard.getVenueState(),
           shard.hasEndingAuctions(),
           shard.hasCreditLimits());
     }

@@ -1,11 +1,10 @@
 package com.rivanne.node.sealing;
 
 import com.rivanne.cluster.ServiceId;
-import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.day.DaySchedule;
-import com.rivanne.cluster.schedule.ScheduleProgress;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
@@ -49,7 +48,7 @@ public sealed interface SettlementMessage {
               frame.readBoolean(),
               DaySchedule.readFrom(frame),
               frame.readVarLong(),
-              ScheduleProgress.readNullableStep(frame),
+              VenueState.readFrom(frame),
               CreditCount.readNullable(frame));
       case LoopStatus.TYPE -> new LoopStatus(ListCodec.readList(frame, ShardStatus::readFrom));
       case CutRefusal.TYPE -> new CutRefusal(frame.readVarLong());
@@ -82,7 +81,7 @@ public sealed interface SettlementMessage {
    * @param ledgerSpaceLow whether shards must refuse new orders, whose nets would not fit
    * @param schedule the ledger's as of {@code settledEpoch}; the two always travel together
    * @param ledgerTerm the sender's Raft term
-   * @param step the trading schedule's latest committed step, or null
+   * @param venue with the trading schedule's latest committed step
    * @param creditCount the count whose reports the sender collects, or null
    */
   record Cut(
@@ -91,7 +90,7 @@ public sealed interface SettlementMessage {
       boolean ledgerSpaceLow,
       DaySchedule schedule,
       long ledgerTerm,
-      @Nullable RunScheduleStep step,
+      VenueState venue,
       @Nullable CreditCount creditCount)
       implements SettlementMessage {
     private static final int TYPE = 1;
@@ -104,7 +103,7 @@ public sealed interface SettlementMessage {
       writer.writeBoolean(ledgerSpaceLow);
       schedule.writeTo(writer);
       writer.writeVarLong(ledgerTerm);
-      ScheduleProgress.writeNullableStep(writer, step);
+      venue.writeTo(writer);
       CreditCount.writeNullable(writer, creditCount);
     }
   }
@@ -128,14 +127,14 @@ public sealed interface SettlementMessage {
   /**
    * The last epoch that a replica has sealed, and the voters of its latest membership.
    *
-   * @param scheduleStep the latest step of the trading schedule that it has applied
-   * @param endingAuctions whether an opening or closing auction still waits for its random end
+   * @param venue what it has applied of the ledger's announcements
+   * @param endingAuctions whether a scheduled day close must wait for an auction
    */
   record ShardStatus(
       int shard,
       long sealedEpoch,
       List<Integer> voterIds,
-      long scheduleStep,
+      VenueState venue,
       boolean endingAuctions,
       boolean hasCreditLimits) {
     private static ShardStatus readFrom(ByteReader reader) {
@@ -143,7 +142,7 @@ public sealed interface SettlementMessage {
           reader.readVarInt(),
           reader.readVarLong(),
           ListCodec.readList(reader, ByteReader::readVarInt),
-          reader.readVarLong(),
+          VenueState.readFrom(reader),
           reader.readBoolean(),
           reader.readBoolean());
     }
@@ -152,7 +151,7 @@ public sealed interface SettlementMessage {
       writer.writeVarInt(shard);
       writer.writeVarLong(sealedEpoch);
       ListCodec.writeList(writer, voterIds, (nodeId, output) -> output.writeVarInt(nodeId));
-      writer.writeVarLong(scheduleStep);
+      venue.writeTo(writer);
       writer.writeBoolean(endingAuctions);
       writer.writeBoolean(hasCreditLimits);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.day.DaySchedule;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.node.sealing.SealableShard;
 import com.rivanne.node.sealing.Sealer;
 import com.rivanne.node.sealing.SettlementMessage;
@@ -27,9 +28,10 @@ class StaleCutTest {
   private final ShardEpochs epochs = new ShardEpochs();
   private final List<DaySchedule> proposedSchedules = new ArrayList<>();
   private final List<SettlementMessage> replies = new ArrayList<>();
-  private final Cut lostLeaderCut = new Cut(6, 5, false, new DaySchedule(1, 105, 0), 7, null, null);
+  private final Cut lostLeaderCut =
+      new Cut(6, 5, false, new DaySchedule(1, 105, 0), 7, VenueState.INITIAL, null);
   private final Cut recoveredLeaderCut =
-      new Cut(6, 4, false, DaySchedule.NONE, 1_000_001, null, null);
+      new Cut(6, 4, false, DaySchedule.NONE, 1_000_001, VenueState.INITIAL, null);
 
   @BeforeEach
   void startFencedShard() {

@@ -67,7 +67,10 @@ public final class ChangeClient {
         .thenApply(answers -> sortRecords(answers.stream().map(ShardChanges::records).toList()));
   }
 
-  /** Returns the records once each is scheduled, or is in force with its transfers settled. */
+  /**
+   * Returns the records once each is scheduled, waits for the reopening of the venue, or is in
+   * force with its transfers settled.
+   */
   public CompletableFuture<List<ChangeRecord>> submitChange(
       List<InstrumentConfig> instruments, InstrumentChange change) {
     return runParts(instruments, change.id(), ids -> new SubmitChange(ids, change))
@@ -148,15 +151,21 @@ public final class ChangeClient {
     }
     List<ChangeRecord> records =
         part.instrumentIds().stream().map(recordsByInstrument::get).toList();
-    if (records.stream().anyMatch(record -> record.state() == State.ADJUSTING)) {
-      // The read fails the call if the ledger has no leader, for which a split waits.
-      return ledger
-          .readSettledEpoch()
-          .thenCompose(_ -> AsyncLoop.waitFor(session.getEventLoop(), POLL_INTERVAL))
-          .thenApply(_ -> true);
+    if (records.stream().noneMatch(record -> record.state() == State.ADJUSTING)) {
+      result.complete(records);
+      return CompletableFuture.completedFuture(false);
     }
-    result.complete(records);
-    return CompletableFuture.completedFuture(false);
+    // The read fails the call if the ledger has no leader, for which a split waits.
+    return ledger
+        .updateAccess(null)
+        .thenCompose(
+            access -> {
+              if (access.closed()) {
+                result.complete(records);
+                return CompletableFuture.completedFuture(false);
+              }
+              return AsyncLoop.waitFor(session.getEventLoop(), POLL_INTERVAL).thenApply(_ -> true);
+            });
   }
 
   private CompletableFuture<Void> awaitTransfers(List<ChangeRecord> records) {

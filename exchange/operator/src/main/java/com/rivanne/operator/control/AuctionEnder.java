@@ -72,7 +72,7 @@ public final class AuctionEnder {
       }
     }
     boolean isPostponed =
-        result.pending().stream().anyMatch(status -> status.phase() == TradingPhase.AUCTION);
+        result.pending().stream().anyMatch(status -> status.phase() != TradingPhase.HALTED);
     return isPostponed && loop.getTimeNs() - deadlineNs < 0
         ? AsyncLoop.waitFor(loop, POLL_INTERVAL)
             .thenCompose(_ -> client.readState())

@@ -109,11 +109,17 @@ public final class LedgerClient implements LedgerReader {
    * for it.
    */
   public CompletableFuture<ScheduleResponse> updateSchedule(@Nullable ScheduleChange change) {
+    return sendScheduleRequest(new ScheduleRequest(REQUEST_ID, change, 0));
+  }
+
+  /** Lets the shards take the steps and changes that have waited for the end of {@code closure}. */
+  public CompletableFuture<ScheduleResponse> confirmReopening(ClientAccess closure) {
+    return sendScheduleRequest(new ScheduleRequest(REQUEST_ID, null, closure.revision()));
+  }
+
+  private CompletableFuture<ScheduleResponse> sendScheduleRequest(ScheduleRequest request) {
     return sendRequest(
-        new ScheduleRequest(REQUEST_ID, change),
-        ScheduleResponse.class,
-        ScheduleResponse::confirmed,
-        "not the leader");
+        request, ScheduleResponse.class, ScheduleResponse::confirmed, "not the leader");
   }
 
   /** Reads the state linearizably. The leader proposes {@code change}, but does not wait for it. */

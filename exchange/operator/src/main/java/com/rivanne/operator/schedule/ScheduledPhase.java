@@ -41,7 +41,7 @@ public record ScheduledPhase(String phase, String time, String localTime) {
       case START_OPENING_AUCTION -> "opening_auction";
       case START_TRADING -> "trading";
       case START_CLOSING_AUCTION -> "closing_auction";
-      case CLOSE -> "closed";
+      case CLOSE, SUSPEND -> "closed";
     };
   }
 }

@@ -1,6 +1,7 @@
 package com.rivanne.server.mock;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.node.sealing.SettlementMessage;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
@@ -53,7 +54,8 @@ final class MockSealer implements ConnectionHandler {
   }
 
   private ShardStatus createStatus(int shard, long sealedEpoch) {
-    return new ShardStatus(shard, sealedEpoch, config.getReplicaNodeIds(shard), 0, false, false);
+    return new ShardStatus(
+        shard, sealedEpoch, config.getReplicaNodeIds(shard), VenueState.INITIAL, false, false);
   }
 
   private void handleCut(Connection connection, Cut cut) {

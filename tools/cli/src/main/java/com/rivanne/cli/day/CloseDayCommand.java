@@ -87,17 +87,21 @@ final class CloseDayCommand extends ClusterCommand {
     }
   }
 
+  private static boolean hasUnfinishedClose(InstrumentStatus status) {
+    InstrumentStatus.Auction auction = status.auction();
+    return auction != null
+        && (status.phase() == TradingPhase.AUCTION
+            ? auction.type() == AuctionType.CLOSING
+            : status.phase() == TradingPhase.CLOSED && auction.ending());
+  }
+
   /** A shard that does not answer is no obstacle, because the close completes without it. */
   private static void checkClosingAuctions(OperatorConnection connection) {
     VenueControls venue = new VenueControls(connection.getSession(), SHARD_TIMEOUT);
     List<InstrumentStatus> running =
         venue.readStates().join().values().values().stream()
             .flatMap(outcome -> outcome.auctions().instruments().stream())
-            .filter(
-                status ->
-                    status.phase() == TradingPhase.AUCTION
-                        && status.auction() != null
-                        && status.auction().type() == AuctionType.CLOSING)
+            .filter(CloseDayCommand::hasUnfinishedClose)
             .toList();
     if (!running.isEmpty()) {
       throw new CommandException(
