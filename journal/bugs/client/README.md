@@ -19,3 +19,4 @@
 - [Slow callbacks for epochs and queries still starved the heartbeats](slow-callbacks-of-other-events.md)
 - [A slow listener's backlog delayed the reconnect beyond the grace period](slow-listener-delays-reconnect.md)
 - [A slow listener made cancel-on-disconnect fire](slow-listener-heartbeats.md)
+- [A silent gateway used up the grace period of a failover](silent-gateway-at-failover.md)

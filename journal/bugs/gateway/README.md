@@ -16,3 +16,5 @@
 - [A closed link delayed cancel-on-disconnect after its gateway had reconnected](replaced-link-delays-cancel.md)
 - [A resumed node or gateway restarted a running grace period](resumed-node-restarts-grace-period.md)
 - [A gateway with an outdated listing rejected an accepted order over the binary protocol](unlisted-instrument-ids.md)
+- [A stalled loop cancelled the orders of connected sessions](stalled-loop-cancels-orders.md)
+- [The gateway's own close counted as the client's disconnect](dismissed-sessions.md)

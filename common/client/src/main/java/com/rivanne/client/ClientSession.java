@@ -46,13 +46,14 @@ public final class ClientSession {
   private final StandbyKeeper standbyKeeper;
   private final GatewayProbe probe;
   private final GatewayDirectory directory = new GatewayDirectory();
-  private final @Nullable KeepaliveLink keepalive; // Only with cancel-on-disconnect in the options.
+  private final ClientOptions options;
   private final RequestRouter requests;
   private final PendingQueries queries;
   private final UnlistedRequests unlistedRequests;
   private final HeldRequests heldRequests;
   private final SessionLogon logon;
   private final SessionSubscriptions subscriptions;
+  private @Nullable KeepaliveLink keepalive; // Only with cancel-on-disconnect.
 
   ClientSession(
       LoopResources resources,
@@ -62,6 +63,7 @@ public final class ClientSession {
       SessionListener listener) {
     this.resources = resources;
     this.listener = listener;
+    this.options = options;
     streamId = resources.loop.getRandom().nextLong();
     standbyKeeper = new StandbyKeeper(resources, token);
     link = new GatewayLink(resources, gateways, options, standbyKeeper, new LinkHandler());
@@ -69,10 +71,9 @@ public final class ClientSession {
     logon.setCancelOnDisconnect(options.cancelOnDisconnect());
     subscriptions = new SessionSubscriptions(resources, link, logon, listener);
     probe = new GatewayProbe(resources, link, token, requestRate, this::returnToPreferredGateway);
-    keepalive =
-        options.cancelOnDisconnect() == null
-            ? null
-            : new KeepaliveLink(resources, link, options, digest -> logon.createLogon(0, digest));
+    if (options.cancelOnDisconnect() != null) {
+      startMonitoring();
+    }
     requests = new RequestRouter(resources, link, options, listener);
     queries = new PendingQueries(resources, link, options);
     unlistedRequests = new UnlistedRequests(resources.loop, this, options.maxPendingPerShard());
@@ -289,6 +290,15 @@ public final class ClientSession {
     probe.checkTimeouts(nowNs, link.shouldReturn());
     requests.checkTimeouts(nowNs);
     queries.checkTimeouts(nowNs);
+  }
+
+  private void startMonitoring() {
+    link.startMonitoring();
+    if (keepalive != null) {
+      // Its connection belongs to the previous session ID.
+      keepalive.close();
+    }
+    keepalive = new KeepaliveLink(resources, link, options, digest -> logon.createLogon(0, digest));
   }
 
   private void reconnectIfDrained() {

@@ -27,6 +27,8 @@ final class GatewayLink {
   // A gateway drops a cancel-on-disconnect session after 3 s of silence.
   private static final long MAX_MONITORED_HEARTBEAT_INTERVAL_NS =
       TimeUnit.MILLISECONDS.toNanos(500);
+  // A logon timeout exceeds the default grace period, so other gateways are tried meanwhile.
+  private static final int SILENT_TICKS_PER_ALTERNATIVE = 8;
   private static final long CLOSE_PROBE_INTERVAL_NS = 2 * SessionGroup.TICK_NS;
   // A return that waits longer for results is abandoned, so a failed shard cannot hold the others.
   private static final long RETURN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -56,14 +58,14 @@ final class GatewayLink {
 
   private final LoopResources resources;
   private final long heartbeatTimeoutNs;
-  private final boolean monitored;
   private final boolean mayReturn;
-  private final long maxHeartbeatIntervalNs;
   private final Handler handler;
   private final SilenceDetector silence = new SilenceDetector();
   private final StandbyKeeper standbyKeeper;
   // Deliveries of the current connection's input. Reading pauses while there are any.
   private final Deque<Runnable> backlog = new ArrayDeque<>(0);
+  private boolean monitored;
+  private long maxHeartbeatIntervalNs = MAX_HEARTBEAT_INTERVAL_NS;
   private @Nullable Attempt attempt;
   // A connection to the next gateway, without a logon.
   private @Nullable Attempt standby;
@@ -104,13 +106,16 @@ final class GatewayLink {
     this.gateways = gateways;
     this.handler = handler;
     heartbeatTimeoutNs = options.heartbeatTimeout().toNanos();
-    monitored = options.cancelOnDisconnect() != null;
     long callTimeoutNs = options.requestTimeout().plus(options.lastAttemptTimeout()).toNanos();
-    mayReturn = !monitored && callTimeoutNs >= 2 * RETURN_TIMEOUT_NS;
-    maxHeartbeatIntervalNs =
-        monitored ? MAX_MONITORED_HEARTBEAT_INTERVAL_NS : MAX_HEARTBEAT_INTERVAL_NS;
+    mayReturn = callTimeoutNs >= 2 * RETURN_TIMEOUT_NS;
     loggedOffAtNs = resources.loop.getTimeNs();
-    resources.addMonitoredLinkCount(monitored ? 1 : 0);
+  }
+
+  /** Adopts the heartbeats and the failover that cancel-on-disconnect needs. Idempotent. */
+  void startMonitoring() {
+    resources.addMonitoredLinkCount(monitored || closed ? 0 : 1);
+    monitored = true;
+    maxHeartbeatIntervalNs = MAX_MONITORED_HEARTBEAT_INTERVAL_NS;
   }
 
   /** Returns whether a cancel-on-disconnect link has only just started to wait for a logon. */
@@ -182,7 +187,7 @@ final class GatewayLink {
 
   /** A session stays if a reconnect could exceed its grace period or the timeouts of its calls. */
   boolean shouldReturn() {
-    return gatewayIndex != 0 && canSendRequests() && mayReturn && isReading();
+    return gatewayIndex != 0 && canSendRequests() && mayReturn && !monitored && isReading();
   }
 
   /** Starts to drain the connection, and then connects to the preferred gateway. */
@@ -210,6 +215,8 @@ final class GatewayLink {
   void connect() {
     if (!closed) {
       attempt = standby != null ? standby : new Attempt(gatewayIndex);
+      attempt.hasAnswered = false;
+      attempt.silentTickCount = 0;
       releaseStandby();
       startLogonTimeout();
       handler.onConnect(getConnection());
@@ -264,7 +271,9 @@ final class GatewayLink {
       probeForClose(nowNs);
     }
     remainingResponseNs -= SessionGroup.TICK_NS;
-    if (attempt != null) {
+    if (attempt != null && monitored && !attempt.hasAnswered && gateways.size() > 1) {
+      tryAlternativeGateways(attempt);
+    } else if (attempt != null) {
       updateStandby();
     }
   }
@@ -290,10 +299,8 @@ final class GatewayLink {
     boolean wasStable = loggedOn && resources.loop.getTimeNs() - loggedOnAtNs > MAX_BACKOFF_NS;
     backoffNs = wasStable ? MIN_BACKOFF_NS : Math.min(2 * backoffNs, MAX_BACKOFF_NS);
     Endpoint.ClientPort gateway = gateways.get(gatewayIndex);
-    if (returning && getNextGatewayIndex() != 0) {
-      dropStandby();
-    }
     gatewayIndex = returning ? 0 : nextGatewayIndex;
+    dropStandbyUnlessAt(gatewayIndex);
     dropConnection();
     if (standby != null) {
       resources.loop.execute(this::connect);
@@ -431,7 +438,23 @@ final class GatewayLink {
     return (gatewayIndex + 1) % gateways.size();
   }
 
+  /** Opens a standby to each other gateway in turn, and moves to the first that answers. */
+  private void tryAlternativeGateways(Attempt silent) {
+    int turn = ++silent.silentTickCount / SILENT_TICKS_PER_ALTERNATIVE;
+    if (standby != null && standby.hasAnswered) {
+      silent.connection.abort();
+      reconnectTo(standby.index, "another gateway answered first", false);
+    } else if (turn > 0) {
+      int index = (gatewayIndex + 1 + (turn - 1) % (gateways.size() - 1)) % gateways.size();
+      dropStandbyUnlessAt(index);
+      if (standby == null && resources.tryAcquireStandbyPermit(/* isUrgent= */ true)) {
+        standby = new Attempt(index);
+      }
+    }
+  }
+
   private void updateStandby() {
+    dropStandbyUnlessAt(getNextGatewayIndex());
     boolean isUrgent = silence.isStandbyDue();
     boolean isKept = standbyKeeper.isStandbyNeeded() && loggedOn && gateways.size() > 1;
     if (!isUrgent && !isKept) {
@@ -446,6 +469,12 @@ final class GatewayLink {
         standby.awaitsRenewal = true;
         standbyKeeper.sendRenewal(standby.connection);
       }
+    }
+  }
+
+  private void dropStandbyUnlessAt(int index) {
+    if (standby != null && standby.index != index) {
+      dropStandby();
     }
   }
 
@@ -505,15 +534,26 @@ final class GatewayLink {
   private final class Attempt implements ConnectionHandler {
     private final GatewayActivity activity;
     private final Connection connection;
+    private final int index;
     private boolean awaitsRenewal;
+    // Whether the handshake has ended or a frame has arrived, since it was opened or promoted.
+    private boolean hasAnswered;
+    private int silentTickCount;
 
     Attempt(int index) {
+      this.index = index;
       activity = resources.getActivity(gateways.get(index));
       connection = resources.loop.connect(gateways.get(index), this);
     }
 
     @Override
+    public void onOpen(Connection source) {
+      hasAnswered = true;
+    }
+
+    @Override
     public void onFrame(Connection source, ByteReader frame) {
+      hasAnswered = true;
       // If this is an error instead of the answer, the close follows.
       if (awaitsRenewal) {
         awaitsRenewal = false;

@@ -55,6 +55,7 @@ final class KeepaliveLink implements GatewayLink.Handler {
         // This link carries no requests, so it keeps no standby connection.
         var keeper = new StandbyKeeper(resources, logonFactory.apply(0).token());
         link = new GatewayLink(resources, mainLink.listGatewaysFromNext(), options, keeper, this);
+        link.startMonitoring();
         link.connect();
       }
     } else if (nowNs - lastRequiredNs > LINGER_NS && answerDelayNs == 0) {

@@ -21,6 +21,9 @@
  * requestTimeout} and {@code lastAttemptTimeout} add up to less than 2 s, or if it has
  * cancel-on-disconnect, whose grace period a reconnect could exceed.
  *
+ * <p>A cancel-on-disconnect session whose new connection is silent for 400 ms also tries the other
+ * gateways, one every 400 ms, and logs on at the first that answers.
+ *
  * <p>In a {@code SessionGroup} with a cancel-on-disconnect session, listeners take turns of 100 ms,
  * and a reconnect does not wait for their backlogs. If such a session's own backlog delays the
  * answer to a heartbeat by 1 s, it logs on a second time, at the next gateway. That connection

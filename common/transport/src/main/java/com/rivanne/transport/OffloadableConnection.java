@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OffloadableConnection implements Connection {
   // A socket that its peer closes during a move can be lost without an event.
-  private static final long MOVE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MOVE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_MOVE_CHECK_COUNT = 10;
+  // A timer, unlike a task, runs only after its loop has polled the sockets again.
+  private static final long READ_CHECK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final int peerNodeId;
@@ -26,12 +29,17 @@ public final class OffloadableConnection implements Connection {
   // At most one of the two is set, and none during a move.
   private @Nullable Connection localSocket;
   private @Nullable SocketHandler remoteHandler;
+  // While localSocket is null, the loop that has the socket, or from or to which it is moving.
+  private EventLoop otherLoop;
+  private boolean readCheckPending;
+  private boolean hasReadProgress;
   private long moveCount;
   private boolean closed;
 
   private OffloadableConnection(EventLoop loop, int peerNodeId) {
     this.loop = loop;
     this.peerNodeId = peerNodeId;
+    otherLoop = loop;
     outputTask = new DeferredTask(loop, this::sendOutput);
   }
 
@@ -58,7 +66,8 @@ public final class OffloadableConnection implements Connection {
     if (localSocket != null
         && localSocket.tryMoveToLoop(target, socket -> new SocketHandler(target, socket))) {
       localSocket = null;
-      startMoveTimer();
+      otherLoop = target;
+      checkMove(++moveCount, MAX_MOVE_CHECK_COUNT);
     }
   }
 
@@ -68,9 +77,33 @@ public final class OffloadableConnection implements Connection {
     if (remote != null && !closed) {
       sendOutput();
       remoteHandler = null;
-      startMoveTimer();
+      checkMove(++moveCount, MAX_MOVE_CHECK_COUNT);
       remote.socketLoop.execute(remote::returnSocket);
     }
+  }
+
+  /**
+   * Returns whether the socket has been read, and its frames delivered, since this method last
+   * returned true. It is false while another loop that has the socket is stalled. Call it from a
+   * timer.
+   */
+  public boolean checkReadProgress() {
+    if (localSocket != null) {
+      hasReadProgress = false;
+      return true;
+    }
+    boolean hasProgress = hasReadProgress;
+    hasReadProgress = false;
+    if (!readCheckPending) {
+      readCheckPending = true;
+      runAfterOtherLoop(
+          READ_CHECK_DELAY_NS,
+          () -> {
+            readCheckPending = false;
+            hasReadProgress = remoteHandler != null || closed;
+          });
+    }
+    return hasProgress;
   }
 
   /**
@@ -137,15 +170,23 @@ public final class OffloadableConnection implements Connection {
     }
   }
 
-  private void startMoveTimer() {
-    long moveNumber = ++moveCount;
-    loop.schedule(
-        MOVE_TIMEOUT_NS,
-        () -> {
-          if (moveNumber == moveCount && localSocket == null && remoteHandler == null) {
-            close();
-          }
-        });
+  /** Counts only the time in which both loops run, since a stalled loop has lost no socket. */
+  private void checkMove(long moveNumber, int remainingCheckCount) {
+    if (moveNumber != moveCount || localSocket != null || remoteHandler != null || closed) {
+      return;
+    }
+    if (remainingCheckCount == 0) {
+      close();
+    } else {
+      runAfterOtherLoop(
+          MOVE_CHECK_INTERVAL_NS, () -> checkMove(moveNumber, remainingCheckCount - 1));
+    }
+  }
+
+  /** Runs {@code task} once {@code otherLoop} has run for {@code delayNs} and passed its input. */
+  private void runAfterOtherLoop(long delayNs, Runnable task) {
+    EventLoop other = otherLoop;
+    other.execute(() -> other.schedule(delayNs, () -> other.defer(() -> loop.execute(task))));
   }
 
   private void sendOutput() {

@@ -67,5 +67,7 @@ enum Fault {
   ZONE_POWER_LOSS,
   ZONE_PAUSE,
   /** The nodes of one zone reach each other and the clients, but no other node. */
-  ZONE_ISOLATION
+  ZONE_ISOLATION,
+  /** One event loop of a node stops, while its other threads run. */
+  LOOP_STALL
 }

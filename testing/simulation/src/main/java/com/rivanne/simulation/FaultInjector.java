@@ -154,6 +154,7 @@ final class FaultInjector {
       case THROTTLED_CPU -> host.throttleCpu();
       case PACKET_LOSS -> losePackets(node);
       case PAUSE -> pauseHost(host);
+      case LOOP_STALL -> host.stallLoop(choices.drawInt(0, host.getEventLoops().size() - 1));
       case MATCHING_PAUSE -> pauseNodes(cluster.getNodes(Role.MATCHING));
       case PAUSED_CLIENT -> pauseHost(choices.pickOne(cluster.getClientHosts()));
       case CLOCK_JUMP -> {

@@ -37,11 +37,15 @@ final class SimulatedCluster {
   private ClusterConfig config;
 
   SimulatedCluster(RunContext run) {
+    this(run, /* maxMatchingLoopCount= */ 2);
+  }
+
+  SimulatedCluster(RunContext run, int maxMatchingLoopCount) {
     this.run = run;
     simulator = run.simulator();
     Choices choices = run.createChoices();
     simulator.getNetwork().setSocketBufferBytes(choices.pickOne(List.of(1 << 10, 256 << 10)));
-    config = drawConfig(choices);
+    config = drawConfig(choices, maxMatchingLoopCount);
     nodes =
         config.nodes().stream()
             .map(node -> new SimulatedNode(run, config, node))
@@ -167,11 +171,11 @@ final class SimulatedCluster {
   }
 
   /** Instrument {@code i} is on shard {@code i % shardCount}. */
-  private static ClusterConfig drawConfig(Choices choices) {
+  private static ClusterConfig drawConfig(Choices choices, int maxMatchingLoopCount) {
     int matchingNodeCount = choices.drawInt(SHARD_REPLICA_COUNT, 4);
     int shardCount = choices.drawInt(1, 4);
     List<NodeConfig> nodes = new ArrayList<>();
-    addNodes(nodes, Role.MATCHING, matchingNodeCount, 2, choices);
+    addNodes(nodes, Role.MATCHING, matchingNodeCount, maxMatchingLoopCount, choices);
     addNodes(nodes, Role.LEDGER, LEDGER_NODE_COUNT, 1, choices);
     addNodes(nodes, Role.GATEWAY, GATEWAY_COUNT, 2, choices);
     List<List<Integer>> shardReplicas = new ArrayList<>();

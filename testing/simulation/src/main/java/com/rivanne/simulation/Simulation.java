@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(6);
   private static final int BACK_OFFICE_PERCENT = 35;
+  private static final int PRESENCE_CHECK_PERCENT = 30;
   private static final int MIXED_RELEASES_PERCENT = 20;
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
@@ -127,6 +128,9 @@ public final class Simulation {
     new CreditChecks(run, cluster, credit, prober, reference, closeEpochs, this::waitUntil)
         .checkCredit();
     checkStoredData(days, calendar, lastEpoch);
+    if (days == null && run.createChoices().drawPercent(PRESENCE_CHECK_PERCENT)) {
+      new PresenceChecks(run, cluster).checkPresence();
+    }
     return createOutcome(reference);
   }
 

@@ -31,6 +31,7 @@ final class SimulatedEventLoop implements EventLoop {
   // The host's time at which the simulator next wakes this loop for a timer.
   private long alarmNs = NEVER;
   private boolean awake;
+  private int stallCount;
 
   SimulatedEventLoop(Simulator simulator, SimulatedHost host) {
     this.simulator = simulator;
@@ -104,6 +105,10 @@ final class SimulatedEventLoop implements EventLoop {
     return timer;
   }
 
+  void addStallCount(int change) {
+    stallCount += change;
+  }
+
   void onClockJump() {
     alarmNs = NEVER;
     wakeUp();
@@ -135,7 +140,7 @@ final class SimulatedEventLoop implements EventLoop {
   }
 
   private void runIteration() {
-    if (host.isPaused()) {
+    if (host.isPaused() || stallCount > 0) {
       host.suspendThread(this::runIteration);
       return;
     }

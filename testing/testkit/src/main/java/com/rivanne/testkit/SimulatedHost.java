@@ -152,6 +152,15 @@ public final class SimulatedHost implements Host {
     wakeSuspendedThreads();
   }
 
+  /** Stops one event loop, as a long task would, until the returned task runs. */
+  public Runnable stallLoop(int loopIndex) {
+    loops.get(loopIndex).addStallCount(1);
+    return () -> {
+      loops.get(loopIndex).addStallCount(-1);
+      wakeSuspendedThreads();
+    };
+  }
+
   /** Moves the clock forward, as after a suspended virtual machine. Overdue timers fire at once. */
   public void advanceClock(Duration jump) {
     if (jump.isNegative()) {

@@ -19,7 +19,12 @@ public record PresenceUpdate(int loopIndex, List<SessionEvent> events) {
     UNCONFIRMED,
     DISCONNECTED,
     /** The grace period has run since the time of the event, and not since its arrival. */
-    DISCONNECTED_EARLIER
+    DISCONNECTED_EARLIER,
+    /**
+     * The gateway has sent the client away or refused its logon, so the client's absence is no
+     * evidence of its failure. The end of an accepted connection is a separate event.
+     */
+    DISMISSED
   }
 
   /**

@@ -7,7 +7,6 @@ import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.ReferenceData;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -19,7 +18,7 @@ public final class VenueListing {
   private final Map<Integer, Long> tenuresByShard = new HashMap<>();
   private ClusterConfig config;
   private ReferenceData referenceData;
-  private Listener listener = (_, _, _) -> {};
+  private Listener listener = (_, _) -> {};
   private Runnable dayListener = () -> {};
   private volatile int tradingDay = 1;
   private boolean confirmed;
@@ -27,7 +26,7 @@ public final class VenueListing {
   /** Learns of added firms and instruments, and of new tick sizes. */
   @FunctionalInterface
   public interface Listener {
-    void onChange(int previousFirmCount, List<Instrument> changed, boolean hasNewTick);
+    void onChange(int previousFirmCount, ReferenceData previous);
   }
 
   public VenueListing(ClusterConfig config, Consumer<ShardListing> publisher) {
@@ -95,12 +94,7 @@ public final class VenueListing {
     if (!referenceData.isExtensionOf(known)) {
       return true;
     }
-    List<Instrument> changed =
-        referenceData.getInstruments().stream()
-            .filter(listed -> !listed.equals(known.findInstrument(listed.symbol())))
-            .toList();
-    boolean hasNewTick = !changed.isEmpty() && known.hasInstrument(changed.getFirst().id());
-    listener.onChange(previous.firmCount(), changed, hasNewTick);
+    listener.onChange(previous.firmCount(), known);
     return false;
   }
 

@@ -14,14 +14,12 @@ import com.rivanne.gateway.session.SessionTransfer;
 import com.rivanne.gateway.session.Subscription;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.GatewayList;
-import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReferenceRejection;
-import com.rivanne.protocol.wire.EarlierSchemas;
 import com.rivanne.protocol.wire.HistoryIds;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
@@ -52,8 +50,6 @@ public final class SessionProtocol {
   private static final int EPOCHS_PER_LOGON_TIMEOUT = 15;
   private static final int PRESENCE_WORK_UNITS = 100;
   private static final int MAX_HEARTBEATS_BEFORE_LOGON = 32;
-  // Instruments times sessions. The remaining sessions log on again, at their limited rate.
-  private static final int MAX_ANNOUNCED_INSTRUMENTS = 2_000_000;
 
   private final LoopContext context;
   private final SessionRegistry registry;
@@ -71,8 +67,9 @@ public final class SessionProtocol {
     this.router = router;
     permits = new OrderPermits(context.throttle(), context.loop());
     references = new ReferenceChecker(context, router.getQueries());
-    context.listing().setListener(this::announceListing);
-    context.listing().setDayListener(this::announceTradingDay);
+    var announcer = new ListingAnnouncer(context, registry, this::describeVenue);
+    context.listing().setListener(announcer::announceListing);
+    context.listing().setDayListener(announcer::announceTradingDay);
   }
 
   public ConnectionHandler acceptConnection(Connection connection) {
@@ -108,33 +105,6 @@ public final class SessionProtocol {
       gatewayList = view.createGatewayList();
       if (!gatewayList.addresses().equals(previous.addresses())) {
         registry.getSessions().forEach(session -> session.sendGatewayList(gatewayList));
-      }
-    }
-  }
-
-  private void announceTradingDay() {
-    for (Session session : registry.getSessions()) {
-      session.sendLogonUpdate(describeVenue(session.getPermittedFirms()), List.of());
-    }
-  }
-
-  private void announceListing(
-      int previousFirmCount, List<Instrument> changed, boolean hasNewTick) {
-    long announcedCount = 0;
-    for (Session session : registry.getSessions()) {
-      LogonAccepted update = describeVenue(session.getPermittedFirms());
-      FirmSet firms = update.permittedFirms();
-      announcedCount += changed.size();
-      boolean lacksTickUpdates = EarlierSchemas.needsConversion(session.getLogon().schemaVersion());
-      if (announcedCount > MAX_ANNOUNCED_INSTRUMENTS || (hasNewTick && lacksTickUpdates)) {
-        session.closeWithError(
-            SessionError.Code.UNAVAILABLE,
-            "log on again to get "
-                + changed.size()
-                + (hasNewTick ? " changed" : " new")
-                + " instruments");
-      } else if (!changed.isEmpty() || !firms.equals(firms.limitTo(previousFirmCount))) {
-        session.sendLogonUpdate(update, changed);
       }
     }
   }
@@ -263,6 +233,7 @@ public final class SessionProtocol {
     }
 
     private void handleLogon(Logon logon) {
+      registry.identifySession(session, logon);
       Credential credential = registry.authenticateOrClose(session, logon.token());
       if (credential != null && (!logon.hasHistory() || !closeIfHistoryChanged(logon))) {
         completeLogon(logon, credential, context.epochs().getHighestOpenEpoch(), 0);

@@ -82,6 +82,7 @@ public final class ShardRouter implements MatchingLink.Listener {
     ClusterConfig cluster = context.cluster();
     SessionTable sessions = registry.getTable();
     sessions.setInputListener(presence::onClientInput);
+    sessions.setDismissalListener(presence::onDismissal);
     BatchPool pool = new BatchPool(context, sessions);
     ReportSubscribers subscribers = new ReportSubscribers(context, sessions.getBuffers());
     shards = new Shard[cluster.getShardCount()];

@@ -78,6 +78,11 @@ public final class PresencePublisher {
     }
   }
 
+  /** Call when this gateway sends the session's client away, or refuses its logon. */
+  public void onDismissal(long sessionId) {
+    broadcastEvents(List.of(new SessionEvent(sessionId, State.DISMISSED, loop.getTimeNs())));
+  }
+
   /** Detects a pause, in which a client can have vanished without a close. */
   public void onTick() {
     if (isResuming() && !logonTimesNs.isEmpty()) {

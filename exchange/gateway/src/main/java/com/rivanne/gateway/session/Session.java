@@ -15,7 +15,6 @@ import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MarketData;
 import com.rivanne.protocol.wire.MessageEncoder;
-import com.rivanne.protocol.wire.PackedNets;
 import com.rivanne.protocol.wire.PackedReport;
 import com.rivanne.protocol.wire.PackedResults;
 import com.rivanne.protocol.wire.Presence;
@@ -34,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One client connection: its identity, its share of the limits and its output. Loop-owned. */
 public final class Session {
-  private static final int MAX_NETS_PER_EXTENSION = 32;
   private static final long DRAIN_POLL_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MIN_THROTTLE_NS = TimeUnit.MILLISECONDS.toNanos(1);
   // Longer than any request or query of this protocol version.
@@ -83,6 +81,9 @@ public final class Session {
   private boolean pageTimerScheduled;
   private boolean closed;
   private boolean timedOut;
+  private boolean dismissed;
+  // Sends the changes of the listing, which reports, nets and market data must not overtake.
+  private @Nullable Runnable deferredUpdate;
 
   public Session(LoopContext context, SessionTable table, Connection connection) {
     loop = context.loop();
@@ -103,9 +104,13 @@ public final class Session {
     permittedFirms = credential.firms();
     streamId = credential.deriveStreamId(logon.streamId());
     gracePeriodMs = logon.gracePeriodMs();
-    sessionId = cancelsOnDisconnect() ? credential.deriveStreamId(logon.sessionId()) : 0;
+    setSessionId(credential, logon);
     slot = table.assignSlot(this, credentialUsage);
     silentSweepCount = 0;
+  }
+
+  void setSessionId(Credential credential, Logon request) {
+    sessionId = request.gracePeriodMs() == 0 ? 0 : credential.deriveStreamId(request.sessionId());
   }
 
   public void sendClusterId(long clusterId) {
@@ -181,6 +186,7 @@ public final class Session {
 
   /** See {@link Connection#tryMoveToLoop}. */
   public boolean tryMoveToLoop(EventLoop target, Acceptor acceptor) {
+    sendDeferredUpdate();
     sendBuffer();
     boolean moved = connection.tryMoveToLoop(target, acceptor);
     closed |= moved;
@@ -302,7 +308,8 @@ public final class Session {
 
   /** Counts a sweep, and returns their number since the last frame or, before logon, the start. */
   int countSilentSweep() {
-    return ++silentSweepCount;
+    // The client's frames wait in the socket while its credential is throttled.
+    return throttled ? silentSweepCount : ++silentSweepCount;
   }
 
   long getOutputBytes() {
@@ -314,7 +321,8 @@ public final class Session {
    * otherwise keep a saturated session from seeing settlement.
    */
   public boolean checkNetsCongestion() {
-    return checkCongestion() && connection.getQueuedBytes() > 3L * maxOutputBytes / 2;
+    return hasDeferredUpdate()
+        || (checkCongestion() && connection.getQueuedBytes() > 3L * maxOutputBytes / 2);
   }
 
   /** Returns whether reports must wait. If so, the drain listener runs later. */
@@ -322,7 +330,7 @@ public final class Session {
     if (connection.getQueuedBytes() > maxOutputBytes) {
       enterCongestion();
     }
-    return congested;
+    return congested || hasDeferredUpdate();
   }
 
   /** Counts reports or nets against the credential's rate, and returns whether that covers them. */
@@ -356,6 +364,7 @@ public final class Session {
   }
 
   public void sendMarketData(MarketData data) {
+    sendDeferredUpdate();
     encoder.writeMarketData(beginFrame(), data);
     connection.endFrame();
   }
@@ -381,6 +390,25 @@ public final class Session {
   public void sendLogonUpdate(LogonAccepted accepted, List<Instrument> instruments) {
     encoder.writeLogonUpdate(beginFrame(), accepted, instruments);
     connection.endFrame();
+  }
+
+  /** Treats the session as congested until {@link #sendDeferredUpdate} has run {@code update}. */
+  public void deferUpdate(Runnable update) {
+    // Reports enter an open buffer without a check.
+    sendBuffer();
+    deferredUpdate = update;
+  }
+
+  public boolean hasDeferredUpdate() {
+    return deferredUpdate != null;
+  }
+
+  public void sendDeferredUpdate() {
+    Runnable update = deferredUpdate;
+    if (update != null) {
+      deferredUpdate = null;
+      update.run();
+    }
   }
 
   public void sendHeartbeat() {
@@ -451,29 +479,8 @@ public final class Session {
 
   /** Sends the rows of the firm at whose start {@code rows} stands, and returns their number. */
   public int sendNets(long epoch, NetsReader rows) {
-    int rowCount = 0;
-    boolean hasRow = rows.nextRow();
-    while (hasRow) {
-      if (canPackNet(rows)) {
-        ByteWriter frame = beginOrExtendFrame(PackedNets.MESSAGE_HEADER);
-        do {
-          PackedNets.writeNet(frame, epoch, rows.getFirm(), rows.getAsset(), rows.getChangeLow());
-          hasRow = rows.nextRow();
-        } while (++rowCount % MAX_NETS_PER_EXTENSION != 0 && hasRow && canPackNet(rows));
-      } else {
-        encoder.writeNet(
-            beginFrame(),
-            epoch,
-            rows.getFirm(),
-            rows.getAsset(),
-            rows.getChangeHigh(),
-            rows.getChangeLow());
-        hasRow = rows.nextRow();
-        rowCount++;
-      }
-      connection.endLowPriorityFrame();
-    }
-    return rowCount;
+    sendBuffer();
+    return NetsEncoder.sendNets(connection, encoder, acceptsPacked, epoch, rows);
   }
 
   public void sendEpochSettled(long epoch) {
@@ -482,12 +489,17 @@ public final class Session {
   }
 
   public void sendQueryResult(QueryResult result) {
+    sendDeferredUpdate();
     encoder.writeQueryResult(
         beginFrame(), hasEarlierSchema ? EarlierSchemas.convertQueryResult(result) : result);
     connection.endFrame();
   }
 
   void sendError(SessionError.Code code, String message) {
+    if (code.isRetryable() && code != SessionError.Code.TIMEOUT && !dismissed && !closed) {
+      dismissed = true;
+      table.reportDismissal(this);
+    }
     encoder.writeSessionError(beginFrame(), new SessionError(code, message));
     connection.endFrame();
   }
@@ -538,10 +550,6 @@ public final class Session {
       messageCount += reportCount;
       highestReportEpoch = Math.max(highestReportEpoch, buffers.getHighestReportEpoch());
     }
-  }
-
-  private boolean canPackNet(NetsReader rows) {
-    return acceptsPacked && PackedNets.canPack(rows.getChangeHigh(), rows.getChangeLow());
   }
 
   private ByteWriter beginFrame() {

@@ -5,6 +5,7 @@ import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.limits.FairShare;
 import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.gateway.peer.Connectivity;
+import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.SessionError;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -182,6 +183,15 @@ public final class SessionRegistry {
     }
   }
 
+  /** Call before any check of {@code logon}, so that the shards learn of its refusal. */
+  public void identifySession(Session session, Logon logon) {
+    Credential credential =
+        logon.gracePeriodMs() == 0 ? null : context.authenticator().findCredential(logon.token());
+    if (credential != null) {
+      session.setSessionId(credential, logon);
+    }
+  }
+
   /** Returns the credential of {@code token}, or closes {@code session} and returns null. */
   public @Nullable Credential authenticateOrClose(Session session, String token) {
     if (closeIfRefused(session)) {
@@ -212,9 +222,7 @@ public final class SessionRegistry {
             SessionError.Code.TIMEOUT, "no logon within " + LOGON_TIMEOUT_SECONDS + " s");
       }
     }
-    long outputBytes = 0;
     for (Session session : sessions) {
-      outputBytes += session.getOutputBytes();
       int timeoutSeconds =
           session.cancelsOnDisconnect()
               ? CANCEL_ON_DISCONNECT_IDLE_TIMEOUT_SECONDS
@@ -224,9 +232,14 @@ public final class SessionRegistry {
             SessionError.Code.TIMEOUT, "no message for " + timeoutSeconds + " s");
       }
     }
+    long outputBytes = sumOutputBytes();
     if (outputBytes > limits.maxOutputBytes()) {
       closeSlowestReaders(outputBytes - limits.maxOutputBytes());
     }
+  }
+
+  public long sumOutputBytes() {
+    return sessions.stream().mapToLong(Session::getOutputBytes).sum();
   }
 
   private boolean closeIfRevoked(Session session, Credential credential) {

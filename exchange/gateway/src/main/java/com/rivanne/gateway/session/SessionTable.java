@@ -29,6 +29,7 @@ public final class SessionTable {
   // Unanswered requests, by slot and then by shard.
   private int[] requestCounts;
   private LongConsumer inputListener = _ -> {};
+  private LongConsumer dismissalListener = _ -> {};
 
   SessionTable(int shardCount) {
     this.shardCount = shardCount;
@@ -51,6 +52,20 @@ public final class SessionTable {
   void reportInput(Session session) {
     if (session.cancelsOnDisconnect() && session.getPresence() == Presence.State.PRESENT) {
       inputListener.accept(session.getSessionId());
+    }
+  }
+
+  /**
+   * Sets what gets the ID of a cancel-on-disconnect session when the gateway, for a reason of its
+   * own, ends a connection, asks the client to leave or refuses a logon.
+   */
+  public void setDismissalListener(LongConsumer listener) {
+    dismissalListener = listener;
+  }
+
+  void reportDismissal(Session session) {
+    if (session.getSessionId() != 0 && session.getPresence() != Presence.State.ABSENT) {
+      dismissalListener.accept(session.getSessionId());
     }
   }
 

@@ -3,7 +3,7 @@ package com.rivanne.node.control;
 import com.rivanne.cluster.shard.PresenceBarrier;
 import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
-import com.rivanne.transport.Connection;
+import com.rivanne.transport.OffloadableConnection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,21 +31,24 @@ public final class LinkPresence {
   // The unconfirmed sessions that only an event of the gateway can confirm, and no ping.
   private final Set<Long> idsAwaitingEvent = new HashSet<>();
   private final SessionPresence allLinks;
-  private final Connection connection;
+  private final OffloadableConnection connection;
   private final GatewayClock gatewayClock = new GatewayClock();
   // Null until the first update.
   private @Nullable GatewayLoop source;
-  // The ticks since the last frame.
+  // The ticks since the last frame in which the socket was read.
   private int silentTicks;
+  // The tick at whose start the pending check of the socket began.
+  private long readCheckTick;
   private long drainedTick;
   // When the gateway sent its latest ping, by this loop's clock.
   private long pingTimeNs;
   private long pingCountSinceGap;
   private boolean closed;
+  private boolean closedLocally;
 
   private record GatewayLoop(int nodeId, int loopIndex) {}
 
-  LinkPresence(SessionPresence allLinks, Connection connection) {
+  LinkPresence(SessionPresence allLinks, OffloadableConnection connection) {
     this.connection = connection;
     this.allLinks = allLinks;
     pingTimeNs = allLinks.getTimeNs();
@@ -63,6 +66,7 @@ public final class LinkPresence {
       switch (event.state()) {
         case CONNECTED -> addSession(sessionId, timeNs);
         case UNCONFIRMED -> addUnconfirmedSession(sessionId, timeNs);
+        case DISMISSED -> allLinks.onDismissal(sessionId);
         case DISCONNECTED -> removeSession(sessionId, timeNs);
         case DISCONNECTED_EARLIER -> {
           boolean wasConnected = isConnected(sessionId);
@@ -99,10 +103,15 @@ public final class LinkPresence {
 
   public void onClose(boolean closedLocally) {
     closed = true;
+    this.closedLocally = closedLocally;
     // This node closes a link whose gateway does not answer, which says nothing of the clients.
     if (!closedLocally) {
       disconnectSessions();
     }
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   boolean hasEnded() {
@@ -133,9 +142,15 @@ public final class LinkPresence {
     if (!isResponsive()) {
       return;
     }
-    if (silentTicks++ > 0) {
-      // The socket has been empty since the previous tick, so a silent gateway need not echo.
-      drainedTick = allLinks.getTick();
+    // Silence is evidence only while a frame could have arrived: on this socket or, if this node
+    // has closed it, from any gateway.
+    boolean awaitsAnyLink = closedLocally && !logonTimesNs.isEmpty() && !allLinks.hasOpenLink();
+    if (!awaitsAnyLink && connection.checkReadProgress()) {
+      if (silentTicks++ > 0) {
+        // The socket has been empty since the check began, so a silent gateway need not echo.
+        drainedTick = Math.max(drainedTick, readCheckTick);
+      }
+      readCheckTick = allLinks.getTick() + 1;
     }
     // The time also covers a pause of this loop, in which no tick is counted.
     if (!isResponsive() || allLinks.getTimeNs() - pingTimeNs > MAX_SILENCE_NS) {
@@ -151,6 +166,7 @@ public final class LinkPresence {
     logonTimesNs.put(sessionId, logonTimeNs);
     idsAwaitingEvent.remove(sessionId);
     unconfirmedIds.remove(sessionId);
+    allLinks.clearDismissal(sessionId);
     allLinks.onConnect(sessionId);
   }
 

@@ -2,8 +2,8 @@ package com.rivanne.node.control;
 
 import com.rivanne.cluster.shard.PresenceBarrier;
 import com.rivanne.protocol.wire.Logon;
-import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.OffloadableConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +25,8 @@ public final class SessionPresence {
   private final List<DisconnectWatcher> watchers = new ArrayList<>();
   // Of the sessions that have lost a connection within the longest grace period, oldest first.
   private final SequencedMap<Long, ConnectionEnd> connectionEnds = new LinkedHashMap<>();
+  // When each dismissed session that has not returned starts its grace periods, earliest first.
+  private final SequencedMap<Long, Long> dismissalEndTicks = new LinkedHashMap<>();
   private final EventLoop loop;
   private long tick;
   private long tickTimeNs;
@@ -42,7 +44,7 @@ public final class SessionPresence {
     tickTimeNs = loop.getTimeNs();
   }
 
-  public LinkPresence addLink(Connection connection) {
+  public LinkPresence addLink(OffloadableConnection connection) {
     var link = new LinkPresence(this, connection);
     links.add(link);
     return link;
@@ -55,13 +57,14 @@ public final class SessionPresence {
       pauseExpiryTick = tick + LinkPresence.MAX_SILENT_TICKS;
     }
     tickTimeNs = nowNs;
-    // The first link or leadership shows that the node accepts connections.
-    if (startupEndTick == Long.MAX_VALUE && !(links.isEmpty() && watchers.isEmpty())) {
+    // Only the first link shows that gateways can connect.
+    if (startupEndTick == Long.MAX_VALUE && !links.isEmpty()) {
       startupEndTick = tick + LinkPresence.MAX_SILENT_TICKS;
     }
     links.forEach(LinkPresence::onTick);
     links.removeIf(LinkPresence::hasEnded);
     tick++;
+    endDismissals();
     evictConnectionEnds();
     watchers.forEach(DisconnectWatcher::onTick);
   }
@@ -111,9 +114,23 @@ public final class SessionPresence {
     return links.stream().anyMatch(link -> link.isConnected(sessionId));
   }
 
-  /** Returns whether a session has a connection, even an unconfirmed one. */
+  /** Returns whether a session has a connection, even an unconfirmed or just dismissed one. */
   boolean mayBeConnected(long sessionId) {
-    return links.stream().anyMatch(link -> link.mayBeConnected(sessionId));
+    return dismissalEndTicks.containsKey(sessionId)
+        || links.stream().anyMatch(link -> link.mayBeConnected(sessionId));
+  }
+
+  boolean hasOpenLink() {
+    return links.stream().anyMatch(link -> !link.isClosed());
+  }
+
+  /** Treats the session as connected and silent, until it logs on or the silence has lasted 3 s. */
+  void onDismissal(long sessionId) {
+    dismissalEndTicks.putLast(sessionId, tick + LinkPresence.MAX_SILENT_TICKS);
+  }
+
+  void clearDismissal(long sessionId) {
+    dismissalEndTicks.remove(sessionId);
   }
 
   void addWatcher(DisconnectWatcher watcher) {
@@ -175,6 +192,12 @@ public final class SessionPresence {
 
   static long selectLaterTimeNs(long firstNs, long secondNs) {
     return firstNs - secondNs > 0 ? firstNs : secondNs;
+  }
+
+  private void endDismissals() {
+    while (!dismissalEndTicks.isEmpty() && dismissalEndTicks.firstEntry().getValue() <= tick) {
+      onDisconnect(dismissalEndTicks.pollFirstEntry().getKey(), getTimeNs());
+    }
   }
 
   private void evictConnectionEnds() {
