@@ -3,7 +3,7 @@
 **Problem.** With one replica down, killing and restarting a second stopped the venue until an operator ran `trust`. A restarted replica could not tell a current disk from a
 restored one, and [no peer can tell it](unattended-recovery.md), since the dead replica may be the only other witness of its last acknowledgements.
 
-**Decision.** The evidence is kept where no backup reaches: a mapped file on tmpfs with the last synced batch. It costs one store for each batch. `boots.pml` has the step
+**Decision.** (The file was [later replaced](../../bugs/storage/restorable-sync-record.md), because backups do reach it.) The evidence is kept where no backup reaches: a mapped file on tmpfs with the last synced batch. It costs one store for each batch. `boots.pml` has the step
 as `resume_boot`, and finds two leaders in a term if it is taken on an old disk.
 
 | Question | Options | Choice |

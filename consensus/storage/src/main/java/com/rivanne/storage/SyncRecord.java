@@ -11,19 +11,19 @@ import java.util.random.RandomGenerator;
  * <p>A <em>lineage</em> is a series of processes of which each found the log as complete as its
  * predecessor had left it. Its ID is random, and is also stored in the log.
  *
- * <p>A node maps a <em>sync record</em> from tmpfs: {@code rivanne-sync-UID} in {@code
- * $RUNTIME_DIRECTORY}, or else in {@code /dev/shm}. It holds a random <em>lineage</em> ID, which
- * the log also has, and the number of the last synced batch, which the log's writer stores before
- * it reports the sync. A start keeps the lineage if the log has that ID and reaches that batch.
- * Otherwise it draws a new one before any write. A process's first batch holds only the lineage,
- * because another copy of the log may end in an unrecorded batch of that number.
+ * <p>A node keeps its <em>sync record</em> in shared memory ({@code SyncRecordSegments}). It holds
+ * a random <em>lineage</em> ID, which the log also has, and the number of the last synced batch,
+ * which the log's writer stores before it reports the sync. A start keeps the lineage if the log
+ * has that ID and reaches that batch. Otherwise it draws a new one before any write. A process's
+ * first batch holds only the lineage, because another copy of the log may end in an unrecorded
+ * batch of that number.
  *
  * <p>A trusted replica stores its lineage in its hard state. If that is still the node's lineage at
  * a start, the replica resumes its boot, trusted and without a handshake, which is a restart as in
  * plain Raft. If the node has meanwhile run on another machine, a higher boot fences the resumed
  * boot, and it repeats its handshake. No quorum could fence a sole voter, so that never resumes. A
- * reboot, a missing tmpfs or a record that another process has locked only makes the replicas
- * suspect.
+ * reboot, or a record that is missing, unreadable or in use by another process, only makes the
+ * replicas suspect.
  */
 public final class SyncRecord {
   public static final int BYTES = 2 * Long.BYTES;

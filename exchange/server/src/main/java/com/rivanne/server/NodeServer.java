@@ -33,6 +33,7 @@ import com.rivanne.storage.Directory;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Host;
 import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.netty.HostSettings;
 import com.rivanne.transport.netty.NettyHost;
@@ -122,17 +123,7 @@ public final class NodeServer {
       topology.startListening(host, node.role());
       topology.startPolling();
       confirmIdentity(successorCheck, node, addresses, isAdmitted);
-      StatusService status = null;
-      // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
-      if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))
-          && !resolver.getDeployment().storage().trustRestartedDisk()
-          && !topology.fetchTopology(TOPOLOGY_TIMEOUT)) {
-        // The operator may start the ledger nodes only after this node has answered.
-        status = new StatusService(host, resolver.getConfig().getShardCount());
-        waitUntil(
-            () -> topology.fetchTopology(TOPOLOGY_TIMEOUT),
-            "a majority of the ledger nodes confirms the revision of cluster.toml");
-      }
+      StatusService status = waitForConfiguration(host, resolver, node, topology);
       NodeSettings settings =
           warmsUp ? NodeSettings.DEFAULT.withPrewrittenLog(node.role()) : NodeSettings.DEFAULT;
       BooleanSupplier isCaughtUp = startRole(host, resolver, node, peers, status, settings);
@@ -147,6 +138,37 @@ public final class NodeServer {
       }
       waitForOwnerExit();
     }
+  }
+
+  /** Returns the service that has answered the operator during a wait, or null. */
+  private @Nullable StatusService waitForConfiguration(
+      Host host, ClusterFileResolver resolver, NodeConfig node, TopologyReplicator topology)
+      throws InterruptedException {
+      StatusService status = null;
+      // The restore ID names the node's sync record, and no peer accepts a provisional one.
+      if (node.role() != Role.GATEWAY && RestoreRecord.isProvisional(resolver.getRestoreId())) {
+        status = ensureStatusService(status, host, resolver);
+        waitUntil(
+            () -> !RestoreRecord.isProvisional(resolver.getRestoreId()),
+            "the first ledger node admits this directory to its restore");
+      }
+      // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
+      if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))
+          && !resolver.getDeployment().storage().trustRestartedDisk()
+          && !topology.fetchTopology(TOPOLOGY_TIMEOUT)) {
+        // The operator may start the ledger nodes only after this node has answered.
+        status = ensureStatusService(status, host, resolver);
+        waitUntil(
+            () -> topology.fetchTopology(TOPOLOGY_TIMEOUT),
+            "a majority of the ledger nodes confirms the revision of cluster.toml");
+      }
+    return status;
+  }
+
+  private static StatusService ensureStatusService(
+      @Nullable StatusService existing, Host host, ClusterFileResolver resolver) {
+    return Objects.requireNonNullElseGet(
+        existing, () -> new StatusService(host, resolver.getConfig().getShardCount()));
   }
 
   private void confirmIdentity(
@@ -303,16 +325,13 @@ public final class NodeServer {
     BooleanSupplier isCaughtUp = () -> true;
     if (gateway == null) {
       // A restored cluster has the original's ID, and may run on the same machine.
-      long backupId = RestoreRecord.readFile(directory).map(RestoreRecord::backupId).orElse(0L);
       String recordName =
-          "%s-%x-%d".formatted(deployment.config().clusterId(), backupId, node.id());
+          "%s-%x-%d".formatted(deployment.config().clusterId(), resolver.getRestoreId(), node.id());
       Directory data = LocalDirectory.openForNode(directory.getDataDirectory(nodeName), recordName);
       NodeSettings settings = deployment.storage().applyTo(defaults);
       List<Credential> initialCredentials =
           node.role() == Role.LEDGER ? InitialCredentials.readCredentials(directory) : List.of();
-      StatusService status =
-          Objects.requireNonNullElseGet(
-              earlyStatus, () -> new StatusService(host, resolver.getConfig().getShardCount()));
+      StatusService status = ensureStatusService(earlyStatus, host, resolver);
       NodeReplicas replicas =
           Node.startReplicas(host, status, resolver, node.id(), data, initialCredentials, settings)
               .getReplicas();

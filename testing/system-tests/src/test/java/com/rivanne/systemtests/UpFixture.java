@@ -6,8 +6,8 @@ import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.Listener;
+import com.rivanne.storage.local.SyncRecordSegments;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -36,15 +36,7 @@ abstract class UpFixture {
 
   /** Deletes the nodes' sync records, which is all that a reboot changes for a stopped node. */
   void rebootMachine() throws IOException {
-    var cluster = new ClusterDirectory(commands.clusterDirectory());
-    String prefix = ClusterFileReader.readDeployment(cluster).config().clusterId().toString();
-    Path parent = Path.of(System.getenv().getOrDefault("RUNTIME_DIRECTORY", "/dev/shm"));
-    Path records = parent.resolve("rivanne-sync-" + Files.getAttribute(directory, "unix:uid"));
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(records, prefix + "-*")) {
-      for (Path file : files) {
-        Files.delete(file);
-      }
-    }
+    SyncRecordSegments.deleteRecords(path -> path.startsWith(commands.clusterDirectory()));
   }
 
   Path writeOrderFile(String rows) throws IOException {

@@ -74,7 +74,7 @@ public final class LocalDirectory implements Directory {
   public SyncRecord openSyncRecord() {
     return syncRecordName == null
         ? SyncRecord.createTransient(new SecureRandom())
-        : SyncRecordFiles.openRecord(SyncRecordFiles.getDefaultParent(), syncRecordName, path);
+        : SyncRecordSegments.openRecord(syncRecordName, path);
   }
 
   @Override
