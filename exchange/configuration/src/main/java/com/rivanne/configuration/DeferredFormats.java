@@ -1,9 +1,9 @@
 package com.rivanne.configuration;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.console.input.TextFiles;
 import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class DeferredFormats {
 
   public boolean containsNode(NodeConfig node) throws IOException {
     Path file = getMarkerFile(node);
-    return FileStatus.exists(file) && Files.readString(file).equals(formatMarker(node));
+    return FileStatus.exists(file) && TextFiles.readText(file).equals(formatMarker(node));
   }
 
   /** Returns those of {@code nodes} that have a valid marker. */

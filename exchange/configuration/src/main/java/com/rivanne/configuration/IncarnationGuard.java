@@ -3,8 +3,15 @@ package com.rivanne.configuration;
 import com.rivanne.console.InputException;
 import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replaced machine from starting as its own successor. Its {@code cluster.toml} can learn
@@ -12,6 +19,10 @@ import java.nio.file.Path;
  * directory records the incarnation that it belongs to.
  */
 public final class IncarnationGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IncarnationGuard.class);
+  // The second line repeats the first, which exposes damage. Releases before 0.5.0 wrote only one.
+  private static final Pattern CONTENT = Pattern.compile("([0-9a-f]{16})\n(?:\\1\n)?");
+
   private IncarnationGuard() {}
 
   /**
@@ -23,8 +34,9 @@ public final class IncarnationGuard {
   public static boolean checkIncarnation(
       ClusterDirectory directory, String nodeName, NodeAddresses addresses) throws IOException {
     Path file = directory.getIncarnationFile(nodeName);
-    if (FileStatus.exists(file)) {
-      if (Files.readString(file).equals(formatIncarnation(addresses))) {
+    OptionalLong recorded = readIncarnation(file);
+    if (recorded.isPresent()) {
+      if (recorded.getAsLong() == addresses.getUniqueIncarnation()) {
         return true;
       }
       if (!addresses.isAdvertisedLocally()) {
@@ -53,7 +65,20 @@ public final class IncarnationGuard {
     DurableFiles.writeFile(directory.getIncarnationFile(nodeName), formatIncarnation(addresses));
   }
 
+  /** A damaged file counts as missing, so the node's peers confirm the incarnation where needed. */
+  private static OptionalLong readIncarnation(Path file) throws IOException {
+    if (!FileStatus.exists(file)) {
+      return OptionalLong.empty();
+    }
+    Matcher content = CONTENT.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+    if (!content.matches()) {
+      LOGGER.warn("Ignoring {}, which is damaged", file);
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(HexFormat.fromHexDigitsToLong(content.group(1)));
+  }
+
   private static String formatIncarnation(NodeAddresses addresses) {
-    return "%016x\n".formatted(addresses.getUniqueIncarnation());
+    return "%016x\n".formatted(addresses.getUniqueIncarnation()).repeat(2);
   }
 }

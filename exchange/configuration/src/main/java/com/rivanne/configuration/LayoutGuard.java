@@ -5,9 +5,9 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.TextFiles;
 import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,11 +51,12 @@ public final class LayoutGuard {
             scope.matches() && Long.parseLong(scope.group(1)) < config.revision();
         if (!constraints.contains(constraint) && !isSuperseded) {
           throw new InputException(
-              "the stored data requires that %s; undo the edit of %s or %s"
+              "the stored data requires that %s; undo the edit of %s or %s. If neither was edited, %s is damaged"
                   .formatted(
                       constraint,
                       directory.getConfigFile(),
-                      directory.getInstrumentFile().getFileName()));
+                      directory.getInstrumentFile().getFileName(),
+                      file));
         }
       }
       int initialCount =
@@ -122,14 +123,16 @@ public final class LayoutGuard {
       ClusterFileEdits.writeVerifiedText(
           directory,
           ClusterFileEdits.setInitialInstrumentCount(
-              Files.readString(directory.getConfigFile()), count),
+              TextFiles.readText(directory.getConfigFile()), count),
           ClusterFileReader.readDeployment(directory),
           ClusterFileReader.INITIAL_INSTRUMENT_COUNT_KEY);
     }
   }
 
   private static Set<String> readLines(Path file) throws IOException {
-    return FileStatus.exists(file) ? new LinkedHashSet<>(Files.readAllLines(file)) : Set.of();
+    return FileStatus.exists(file)
+        ? new LinkedHashSet<>(TextFiles.readText(file).lines().toList())
+        : Set.of();
   }
 
   private static void updateLines(Path file, Set<String> recordedLines, Set<String> lines)

@@ -2,8 +2,8 @@ package com.rivanne.configuration;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.Listing;
+import com.rivanne.console.input.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 
 /** Copies added firms and instruments from the shards' logs into a cluster directory. */
 public final class ListingFiles {
@@ -23,7 +23,7 @@ public final class ListingFiles {
       if (extended.firmCount() > recorded.firmCount()) {
         String text =
             ClusterFileEdits.replaceValue(
-                Files.readString(directory.getConfigFile()),
+                TextFiles.readText(directory.getConfigFile()),
                 "firm_count",
                 Integer.toString(extended.firmCount()));
         ClusterFileEdits.writeVerifiedText(

@@ -5,8 +5,8 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -113,7 +113,7 @@ public record Replacement(
             nodeId, zone == null && rack == null ? replaced : replaced.withLabels(zone, rack));
         ClusterFileEdits.writeVerifiedText(
             directory,
-            editText(Files.readString(directory.getConfigFile()), nodes),
+            editText(TextFiles.readText(directory.getConfigFile()), nodes),
             new Deployment(stored.config(), nodes, stored.storage(), stored.currency()),
             "the addresses and incarnation of " + stored.config().getNodeName(nodeId));
       }

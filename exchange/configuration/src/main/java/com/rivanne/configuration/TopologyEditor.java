@@ -4,8 +4,8 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,7 +61,7 @@ public final class TopologyEditor {
           && source.config().revision() == stored.config().revision()
           && appendedNodes.stream().allMatch(node -> node.role() == Role.GATEWAY)) {
         String text =
-            Files.readString(directory.getConfigFile())
+            TextFiles.readText(directory.getConfigFile())
                 + appendedNodes.stream()
                     .map(node -> "\n" + ClusterFileWriter.formatNode(source, node.id()))
                     .collect(Collectors.joining());
@@ -74,7 +74,7 @@ public final class TopologyEditor {
   /** Returns the validated text of {@code cluster.toml} with the topology of {@code source}. */
   public static String formatRevision(ClusterDirectory directory, Deployment source)
       throws IOException {
-    String storedText = Files.readString(directory.getConfigFile());
+    String storedText = TextFiles.readText(directory.getConfigFile());
     Deployment stored = ClusterFileReader.parseDeployment(storedText, directory);
     String text = editText(storedText, stored, mergeTopology(stored, source));
     var _ = ClusterFileReader.parseDeployment(text, directory);

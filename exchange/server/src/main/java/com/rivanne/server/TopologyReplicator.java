@@ -13,6 +13,7 @@ import com.rivanne.configuration.Replacement;
 import com.rivanne.configuration.TopologyEditor;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.TextFiles;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.replicationapi.OperatorAccess;
 import com.rivanne.storage.StorageException;
@@ -22,7 +23,6 @@ import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.WorkerKind;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -344,7 +344,7 @@ public final class TopologyReplicator {
       var summary = TopologyMessage.fromDeployment(current, "");
       return summary.revision() > request.revision()
               || summary.incarnationHash() != request.incarnationHash()
-          ? TopologyMessage.fromDeployment(current, Files.readString(directory.getConfigFile()))
+          ? TopologyMessage.fromDeployment(current, TextFiles.readText(directory.getConfigFile()))
           : summary;
     } catch (IOException | StorageException exception) {
       return TopologyMessage.fromStorageFailure(exception);

@@ -7,8 +7,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.rivanne.console.InputException;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -18,7 +16,6 @@ import java.util.stream.IntStream;
 
 /** A table of a TOML file. Every error is an {@link InputException} that names file and key. */
 public final class TomlTable {
-  private static final long MAX_FILE_BYTES = 64 << 20;
 
   private final JsonNode table;
   private final String location;
@@ -30,18 +27,7 @@ public final class TomlTable {
 
   /** Reads the root table, whose {@code version} key must be {@code expectedVersion}. */
   public static TomlTable readFile(Path file, int expectedVersion) throws IOException {
-    return parseText(readText(file), file, expectedVersion);
-  }
-
-  public static String readText(Path file) throws IOException {
-    if (Files.size(file) > MAX_FILE_BYTES) {
-      throw new InputException(file + " is larger than " + MAX_FILE_BYTES + " bytes");
-    }
-    try {
-      return Files.readString(file);
-    } catch (CharacterCodingException exception) {
-      throw new InputException(file + " is not UTF-8 text", exception);
-    }
+    return parseText(TextFiles.readText(file), file, expectedVersion);
   }
 
   /** Like {@link #readFile}, as if {@code file} held {@code text}. */

@@ -2,6 +2,7 @@ package com.rivanne.configuration.schedule;
 
 import com.rivanne.cluster.schedule.SessionTimes;
 import com.rivanne.cluster.schedule.TradingSchedule;
+import com.rivanne.console.input.TextFiles;
 import com.rivanne.console.input.TomlTable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ public final class ScheduleFile {
   private ScheduleFile() {}
 
   public static TradingSchedule readFile(Path file) throws IOException {
-    return parseText(TomlTable.readText(file), file);
+    return parseText(TextFiles.readText(file), file);
   }
 
   /** Returns the text that {@link #parseText} reads as {@code schedule}, with every default. */

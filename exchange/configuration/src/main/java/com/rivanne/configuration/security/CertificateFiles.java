@@ -3,6 +3,7 @@ package com.rivanne.configuration.security;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.DurableFiles;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.TextFiles;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.ByteArrayInputStream;
@@ -80,7 +81,7 @@ public final class CertificateFiles {
 
   public PrivateKey readKey(String name) throws IOException {
     Path file = getKeyFile(name);
-    String base64 = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
+    String base64 = TextFiles.readText(file).replaceAll("-----[A-Z ]+-----", "");
     try {
       return KeyFactory.getInstance(KEY_ALGORITHM)
           .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));

@@ -6,6 +6,7 @@ import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.DurableFiles;
 import com.rivanne.configuration.Listener;
+import com.rivanne.console.input.TextFiles;
 import com.rivanne.storage.local.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +46,7 @@ public record CredentialFiles(ClusterDirectory directory, Deployment deployment)
   void refreshFile(Path file) throws IOException {
     if (FileStatus.exists(file)) {
       String content = formatFile(ClientCredential.load(file).token());
-      if (!content.equals(Files.readString(file))) {
+      if (!content.equals(TextFiles.readText(file))) {
         DurableFiles.writePrivateFile(file, content);
       }
     }

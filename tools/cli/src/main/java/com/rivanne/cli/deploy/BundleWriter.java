@@ -7,6 +7,7 @@ import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.DurableFiles;
 import com.rivanne.configuration.RestoreRecord;
 import com.rivanne.configuration.security.InitialCredentials;
+import com.rivanne.console.input.TextFiles;
 import com.rivanne.console.output.OutputFormat;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.deployment.planning.Machine;
@@ -14,7 +15,6 @@ import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -84,7 +84,7 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
 
   private void copyFile(Path file, ClusterDirectory bundle) throws IOException {
     DurableFiles.writePrivateFile(
-        bundle.root().resolve(source.root().relativize(file)), Files.readString(file));
+        bundle.root().resolve(source.root().relativize(file)), TextFiles.readText(file));
   }
 
   private String formatEnvironment(NodeConfig node) {
