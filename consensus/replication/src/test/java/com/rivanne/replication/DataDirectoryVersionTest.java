@@ -15,7 +15,7 @@ class DataDirectoryVersionTest {
   private final ListCluster cluster = new ListCluster();
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void shouldMakeADirectoryOfAnEarlierVersionUnreadableForItsRelease(int version) {
     cluster.commitValues(3);
     rewriteIdentity(version);
@@ -25,22 +25,22 @@ class DataDirectoryVersionTest {
     cluster.assertReplicasConverge();
     assertThatThrownBy(
             () -> new FileFormat("RVID", version).readFile(cluster.disks[2].getRoot(), FILE_NAME))
-        .hasMessageContaining("format version 6");
+        .hasMessageContaining("format version 7");
   }
 
   @Test
   void shouldRefuseADirectoryOfALaterRelease() {
-    rewriteIdentity(7);
+    rewriteIdentity(8);
 
     assertThatThrownBy(() -> cluster.startNode(2))
-        .hasMessage("file identity has format version 7, but this release supports version 6");
+        .hasMessage("file identity has format version 8, but this release supports version 7");
   }
 
   private void rewriteIdentity(int version) {
     cluster.cutPower(2);
     Directory root = cluster.disks[2].getRoot();
     ByteWriter content = new ByteWriter();
-    content.writeString(new FileFormat("RVID", 6).readFile(root, FILE_NAME).readString());
+    content.writeString(new FileFormat("RVID", 7).readFile(root, FILE_NAME).readString());
     new FileFormat("RVID", version).writeFile(root, FILE_NAME, content);
   }
 }

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   // The versions have one layout. Each makes earlier releases refuse a log that they would misread.
-  private static final FileFormat IDENTITY_FORMAT = new FileFormat("RVID", 6);
+  private static final FileFormat IDENTITY_FORMAT = new FileFormat("RVID", 7);
   private static final String IDENTITY_FILE_NAME = "identity";
   static final String WAL_DIRECTORY_NAME = "wal";
 
