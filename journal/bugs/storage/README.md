@@ -2,6 +2,7 @@
 
 - [Concurrent downloads together filled a disk](concurrent-downloads.md)
 - [A corrupt identity file and log needed an operator](corrupt-identity-and-log.md)
+- [A damaged `incarnation` stopped a start without naming the file](damaged-small-files.md)
 - [A data directory without its identity file](data-directory-owner.md)
 - [A follower that saved space could not return once it needed a snapshot](download-on-a-full-follower.md)
 - [`status` did not name the disk space that a download lacked](download-space-in-status.md)
@@ -17,6 +18,7 @@
 - [Damage to the write-ahead log of a running node](log-scrubbing.md)
 - [A replica that pins the write-ahead log](pinned-wal.md)
 - [A full leader never repaired its corrupt file](repair-on-a-full-leader.md)
+- [A restored host passed as current](restorable-sync-record.md)
 - [A voter's return stopped settlement beside a follower without space](returning-voter-beside-a-full-follower.md)
 - [Cached reads beside direct writes](scrubber-and-direct-writes.md)
 - [A follower saved space although settlement needed its seal reports](seal-reports-of-a-full-follower.md)
@@ -25,6 +27,7 @@
 - [A spare log segment took the space that was freed](spare-segment-on-a-full-disk.md)
 - [A stalled history worker and a follower that saved space stopped settlement](stalled-worker-beside-a-full-follower.md)
 - [One full disk failed every topology command](topology-change-with-a-full-disk.md)
+- [A start deleted the last intact copy of an extent](truncated-last-copy.md)
 - [A replica that moved away left `snapshot.unowned` behind](unowned-snapshot-after-a-move.md)
 - [An intact log was set aside after a failed sync and a later power loss](unsynced-segment-length.md)
 - [A payload read as a WAL batch header](wal-payload-as-header.md)

@@ -4,13 +4,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A directory of append-only files that keeps the {@link AppendChecksums} of each. */
+/**
+ * A directory of append-only files that keeps the {@link AppendChecksums} of each. It shows no
+ * {@link TrailingBytes}.
+ */
 final class RetainedDirectory implements Directory {
   private final Directory delegate;
   private final Map<String, AppendChecksums> checksumsByName = new ConcurrentHashMap<>();
 
-  RetainedDirectory(Directory delegate) {
+  private final TrailingBytes trailingBytes;
+
+  RetainedDirectory(Directory delegate, TrailingBytes trailingBytes) {
     this.delegate = delegate;
+    this.trailingBytes = trailingBytes;
   }
 
   /** Declares that the directory holds exactly {@code manifest}. No file may be open. */
@@ -26,17 +32,20 @@ final class RetainedDirectory implements Directory {
   @Override
   public StorageFile createFile(String name) {
     checksumsByName.put(name, new AppendChecksums(new ManifestEntry(name, 0, List.of())));
-    return new AppendOnlyFile(delegate.createFile(name));
+    return new AppendOnlyFile(trailingBytes.createFile(name));
   }
 
   @Override
   public StorageFile openFile(String name) {
+    if (trailingBytes.isHidden(name)) {
+      throw new CorruptDataException(name, "file does not exist");
+    }
     return new AppendOnlyFile(delegate.openFile(name));
   }
 
   @Override
   public void deleteFile(String name) {
-    delegate.deleteFile(name);
+    trailingBytes.deleteFile(name);
     checksumsByName.remove(name);
   }
 
@@ -67,12 +76,12 @@ final class RetainedDirectory implements Directory {
 
   @Override
   public boolean hasFile(String name) {
-    return delegate.hasFile(name);
+    return !trailingBytes.isHidden(name) && delegate.hasFile(name);
   }
 
   @Override
   public List<String> listFiles() {
-    return delegate.listFiles();
+    return delegate.listFiles().stream().filter(name -> !trailingBytes.isHidden(name)).toList();
   }
 
   @Override
@@ -103,7 +112,7 @@ final class RetainedDirectory implements Directory {
     @Override
     public void write(long position, byte[] source, int offset, int length) {
       getChecksums(file.getName()).recordAppend(delegate, file, position, source, offset, length);
-      file.write(position, source, offset, length);
+      trailingBytes.appendBytes(file, position, source, offset, length);
     }
 
     @Override
@@ -118,7 +127,7 @@ final class RetainedDirectory implements Directory {
 
     @Override
     public long getLength() {
-      return file.getLength();
+      return trailingBytes.getVisibleLength(file);
     }
 
     @Override

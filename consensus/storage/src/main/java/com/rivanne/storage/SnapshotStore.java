@@ -3,11 +3,8 @@ package com.rivanne.storage;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica's directory holds {@code snapshot} and the retained files under {@code files/}. A
  * snapshot is written to {@code snapshot.tmp}, synced and renamed; a start deletes that file. When
- * it is restored, retained files are truncated to the lengths in its manifest, and unlisted files
- * are deleted. Extent checksums are CRC-32, because a CRC-32C cannot distinguish records that end
- * with their own; the CRC-32C of earlier releases is accepted too, for an index file only if its
- * entries match the data file. They are computed as a file is written, and drive scrubbing and
- * repair.
+ * it is restored, what its manifest does not list stays as {@link TrailingBytes}. Extent checksums
+ * are CRC-32, because a CRC-32C cannot distinguish records that end with their own; the CRC-32C of
+ * earlier releases is accepted too, for an index file only if its entries match the data file. They
+ * are computed as a file is written, and drive scrubbing and repair.
  *
  * <table>
  *   <caption>The parts of a snapshot file</caption>
@@ -41,12 +37,14 @@ public final class SnapshotStore {
 
   private final Directory directory;
   private final Directory filesDirectory;
+  private final TrailingBytes trailingBytes;
   private final RetainedDirectory retainedDirectory;
 
   public SnapshotStore(Directory replicaDirectory) {
     this.directory = replicaDirectory;
     this.filesDirectory = replicaDirectory.openSubdirectory(FILES_DIRECTORY_NAME);
-    this.retainedDirectory = new RetainedDirectory(filesDirectory);
+    this.trailingBytes = new TrailingBytes(filesDirectory);
+    this.retainedDirectory = new RetainedDirectory(filesDirectory, trailingBytes);
   }
 
   /** Returns the directory in which the state machine keeps its retained files. */
@@ -108,28 +106,59 @@ public final class SnapshotStore {
   }
 
   /**
-   * Truncates the files of {@code manifest} to their listed lengths and deletes all other retained
-   * files. Syncs nothing, because it is repeated at every start.
+   * Makes {@link #getFilesDirectory} show exactly the files of {@code manifest}, at their listed
+   * lengths. All other bytes stay on the disk until {@link #deleteTrailingBytes}.
    *
    * @throws CorruptDataException if a listed file is missing, too short, or unreadable at its
    *     listed end
    */
-  public void restoreFiles(List<ManifestEntry> manifest) {
+  public void resumeFiles(List<ManifestEntry> manifest) {
     retainedDirectory.resetChecksums(manifest);
-    Set<String> unlistedNames = new LinkedHashSet<>(filesDirectory.listFiles());
-    List<ManifestEntry> incompleteFiles = new ArrayList<>();
-    // Every file is truncated before one is reported: a repair must not keep a torn suffix.
-    for (ManifestEntry retained : manifest) {
-      unlistedNames.remove(retained.name());
-      if (!truncateFile(retained)) {
-        incompleteFiles.add(retained);
+    trailingBytes.hideBytesBeyond(manifest);
+    for (ManifestEntry file : manifest) {
+      if (!isAppendable(file)) {
+        throw new CorruptDataException(
+            file.name(), "missing, unreadable or shorter than " + file.length() + " bytes");
       }
     }
-    unlistedNames.forEach(filesDirectory::deleteFile);
-    if (!incompleteFiles.isEmpty()) {
-      ManifestEntry file = incompleteFiles.getFirst();
-      throw new CorruptDataException(
-          file.name(), "missing, unreadable or shorter than " + file.length() + " bytes");
+  }
+
+  /**
+   * Deletes the bytes that {@link #resumeFiles} has hidden and the state machine has not
+   * overwritten. A state machine may be using the files.
+   */
+  public void deleteTrailingBytes() {
+    trailingBytes.deleteBytes();
+  }
+
+  /** As {@link #resumeFiles}, but deletes the other bytes at once. */
+  public void restoreFiles(List<ManifestEntry> manifest) {
+    resumeFiles(manifest);
+    deleteTrailingBytes();
+  }
+
+  /**
+   * Makes the bytes beyond {@code manifest} read as they are on the device. After a failed sync,
+   * the page cache can hold bytes that no later sync stores.
+   */
+  public void syncBytesBeyond(List<ManifestEntry> manifest) {
+    for (String name : listFilesBeyond(manifest)) {
+      try (StorageFile file = filesDirectory.openFile(name)) {
+        file.sync();
+        file.evictPrefix(Long.MAX_VALUE);
+      }
+    }
+  }
+
+  /**
+   * Returns as much of a range as the disk has, trailing bytes included, and none if it cannot be
+   * read. A state machine may be using the files.
+   */
+  public byte[] readStoredBytes(String name, long position, int maxLength) {
+    try (StorageFile file = filesDirectory.openFile(name)) {
+      return file.readBytes(position, Math.clamp(file.getLength() - position, 0, maxLength));
+    } catch (CorruptDataException e) {
+      return new byte[0];
     }
   }
 
@@ -145,16 +174,7 @@ public final class SnapshotStore {
 
   /** Returns whether {@link #restoreFiles} would delete bytes for {@code manifest}. */
   public boolean hasBytesBeyond(List<ManifestEntry> manifest) {
-    Map<String, Long> lengthsByName =
-        manifest.stream().collect(Collectors.toMap(ManifestEntry::name, ManifestEntry::length));
-    for (String name : filesDirectory.listFiles()) {
-      try (StorageFile file = filesDirectory.openFile(name)) {
-        if (file.getLength() > lengthsByName.getOrDefault(name, 0L)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return !listFilesBeyond(manifest).isEmpty();
   }
 
   /** Returns the length of each retained file. A state machine may be using the files. */
@@ -234,7 +254,7 @@ public final class SnapshotStore {
 
   /**
    * Durably stores a peer's {@code copy} of {@code extent}. A lagging peer has only a prefix, which
-   * suffices if the rest is intact locally. No state machine may be using the files.
+   * suffices if it covers the local damage. No state machine may be using the files.
    *
    * @return false if the result would fail the extent's checksum, in which case no byte is changed,
    *     or if the device still cannot read the extent
@@ -261,14 +281,20 @@ public final class SnapshotStore {
         : filesDirectory.createFile(name);
   }
 
-  /** Returns false, with no byte changed, if the file is too short or cannot be truncated. */
-  private boolean truncateFile(ManifestEntry retained) {
+  private List<String> listFilesBeyond(List<ManifestEntry> manifest) {
+    Map<String, Long> lengthsByName =
+        manifest.stream().collect(Collectors.toMap(ManifestEntry::name, ManifestEntry::length));
+    return filesDirectory.listFiles().stream()
+        .filter(name -> getFileLength(filesDirectory, name) > lengthsByName.getOrDefault(name, 0L))
+        .toList();
+  }
+
+  private boolean isAppendable(ManifestEntry retained) {
     try (StorageFile file = openOrCreateFile(retained.name())) {
       if (file.getLength() > retained.length()) {
         ExtentWriter.verifyBlockIsReadable(file, retained.length(), filesDirectory.getBlockBytes());
-        file.truncate(retained.length());
       }
-      return file.getLength() == retained.length();
+      return file.getLength() >= retained.length();
     } catch (CorruptDataException e) {
       return false;
     }

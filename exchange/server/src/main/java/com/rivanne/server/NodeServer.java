@@ -144,24 +144,24 @@ public final class NodeServer {
   private @Nullable StatusService waitForConfiguration(
       Host host, ClusterFileResolver resolver, NodeConfig node, TopologyReplicator topology)
       throws InterruptedException {
-      StatusService status = null;
-      // The restore ID names the node's sync record, and no peer accepts a provisional one.
-      if (node.role() != Role.GATEWAY && RestoreRecord.isProvisional(resolver.getRestoreId())) {
-        status = ensureStatusService(status, host, resolver);
-        waitUntil(
-            () -> !RestoreRecord.isProvisional(resolver.getRestoreId()),
-            "the first ledger node admits this directory to its restore");
-      }
-      // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
-      if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))
-          && !resolver.getDeployment().storage().trustRestartedDisk()
-          && !topology.fetchTopology(TOPOLOGY_TIMEOUT)) {
-        // The operator may start the ledger nodes only after this node has answered.
-        status = ensureStatusService(status, host, resolver);
-        waitUntil(
-            () -> topology.fetchTopology(TOPOLOGY_TIMEOUT),
-            "a majority of the ledger nodes confirms the revision of cluster.toml");
-      }
+    StatusService status = null;
+    // The restore ID names the node's sync record, and no peer accepts a provisional one.
+    if (node.role() != Role.GATEWAY && RestoreRecord.isProvisional(resolver.getRestoreId())) {
+      status = ensureStatusService(status, host, resolver);
+      waitUntil(
+          () -> !RestoreRecord.isProvisional(resolver.getRestoreId()),
+          "the first ledger node admits this directory to its restore");
+    }
+    // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
+    if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))
+        && !resolver.getDeployment().storage().trustRestartedDisk()
+        && !topology.fetchTopology(TOPOLOGY_TIMEOUT)) {
+      // The operator may start the ledger nodes only after this node has answered.
+      status = ensureStatusService(status, host, resolver);
+      waitUntil(
+          () -> topology.fetchTopology(TOPOLOGY_TIMEOUT),
+          "a majority of the ledger nodes confirms the revision of cluster.toml");
+    }
     return status;
   }
 

@@ -129,7 +129,7 @@ final class FaultInjector {
       case MASS_POWER_LOSS ->
           cutPower(choices.drawPercent(50) ? cluster.getNodes() : cluster.getNodes(node.getRole()));
       case FAILED_SYNC -> failNode(node, node::failNextSync);
-      case BIT_FLIP -> failNode(node, node::flipBit);
+      case BIT_FLIP -> failNode(node, () -> node.flipBit(cluster.getNodes()));
       case LOG_BIT_FLIP -> {
         node.flipLogBit();
         yield () -> {};

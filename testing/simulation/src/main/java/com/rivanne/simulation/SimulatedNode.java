@@ -60,6 +60,7 @@ final class SimulatedNode {
   private IntSupplier maxVersionSource = () -> ClusterVersions.LATEST;
   private int maxClusterVersion;
   private long lastDamagedTimeNs = Long.MIN_VALUE;
+  private long lastPowerLossTimeNs = Long.MIN_VALUE;
   private long highestEpoch;
 
   SimulatedNode(RunContext run, ClusterConfig cluster, NodeConfig config) {
@@ -146,6 +147,10 @@ final class SimulatedNode {
     return lastDamagedTimeNs >= timeNs;
   }
 
+  boolean hasLostPowerSince(long timeNs) {
+    return lastPowerLossTimeNs >= timeNs;
+  }
+
   List<BitFlip> getBitFlips() {
     return bitFlips;
   }
@@ -222,6 +227,7 @@ final class SimulatedNode {
   }
 
   void losePower() {
+    lastPowerLossTimeNs = run.getTimeNs();
     getHost().cutPower();
     disk.losePower();
   }
@@ -277,17 +283,17 @@ final class SimulatedNode {
     }
   }
 
-  void flipBit() {
-    flipBit(() -> disk.flipRandomBit(_ -> true));
+  void flipBit(List<SimulatedNode> nodes) {
+    flipBit(nodes, () -> disk.flipRandomBit(_ -> true));
   }
 
-  void flipBit(Runnable flip) {
+  void flipBit(List<SimulatedNode> nodes, Runnable flip) {
     killProcess();
     recordDataLoss();
     MemoryDisk.Image before = disk.captureImage();
     flip.run();
     recordDamagedSnapshots(before);
-    BitFlip.findChange(this, before, run.getTimeNs()).ifPresent(bitFlips::add);
+    BitFlip.findChange(this, before, run.getTimeNs(), nodes).ifPresent(bitFlips::add);
   }
 
   void flipLogBit() {
@@ -303,6 +309,7 @@ final class SimulatedNode {
 
   void makeByteUnreadable() {
     flipBit(
+        List.of(),
         () -> {
           SortedMap<String, byte[]> contentsByPath = disk.captureImage().contentsByPath();
           contentsByPath.values().removeIf(contents -> contents.length == 0);

@@ -1,6 +1,5 @@
 package com.rivanne.systemtests;
 
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.status.GroupStatus;
@@ -9,6 +8,7 @@ import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.orchestration.OperatorConnection;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -78,7 +78,12 @@ class SyncRecordTest extends UpFixture {
       var nodes = List.of(connection.getDeployment().getNode(NODE_NAME));
       return Polling.waitForValue(
               NODE_NAME + " reports its shard",
-              () -> collector.sendRequests(nodes, StatusRequest.GET_STATUS).join().getFirst().getGroups(),
+              () ->
+                  collector
+                      .sendRequests(nodes, StatusRequest.GET_STATUS)
+                      .join()
+                      .getFirst()
+                      .getGroups(),
               groups -> !groups.isEmpty())
           .getFirst()
           .phase();

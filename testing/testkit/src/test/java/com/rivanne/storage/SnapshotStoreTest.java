@@ -10,7 +10,9 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.testkit.disk.FileDamage;
 import com.rivanne.testkit.disk.MemoryDisk;
 import com.rivanne.testkit.disk.SimulatedCrashException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -151,6 +153,80 @@ class SnapshotStoreTest {
 
     assertThatThrownBy(() -> file.write(9, new byte[1], 0, 1))
         .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void shouldKeepTrailingBytesForPeersUntilTheyAreDeleted() {
+    byte[] bytes = createRandomBytes(10_000);
+    List<ManifestEntry> manifest = writeFile("a", Arrays.copyOf(bytes, 100));
+    store.getFilesDirectory().openFile("a").write(100, bytes, 100, bytes.length - 100);
+    writeFile("b", bytes);
+    writeFile("c", bytes);
+
+    store.resumeFiles(manifest);
+    Directory files = store.getFilesDirectory();
+    assertThat(files.listFiles()).containsExactly("a");
+    assertThat(files.openFile("a").getLength()).isEqualTo(100);
+    files.openFile("a").write(100, bytes, 100, 50);
+    files.createFile("b").write(0, bytes, 0, 20);
+
+    assertThat(files.openFile("a").getLength()).isEqualTo(150);
+    assertThat(List.of("a", "b", "c"))
+        .allSatisfy(name -> assertThat(store.readStoredBytes(name, 0, 20_000)).isEqualTo(bytes));
+    store.deleteTrailingBytes();
+    assertThat(store.getFileLengths()).isEqualTo(Map.of("a", 150L, "b", 20L));
+  }
+
+  @Test
+  void shouldRepairAnExtentFromACopyThatEndsInTornBytes() {
+    byte[] bytes = createRandomBytes(10_000);
+    Extent extent = new Snapshot(1, 1, new byte[0], writeFile("a", bytes)).listExtents().getFirst();
+    disk.flipBit("files/a", 10);
+    disk.flipBit("files/a", 5000);
+    Arrays.fill(bytes, 5100, 9000, (byte) 0);
+
+    assertThat(store.writeExtent(extent, new ByteReader(bytes, 0, 9500))).isTrue();
+    assertThat(store.hasExtent(extent)).isTrue();
+  }
+
+  @Test
+  void shouldOverwriteUnreadableTrailingBytes() {
+    byte[] bytes = createRandomBytes(20_000);
+    List<ManifestEntry> manifest = writeFile("a", Arrays.copyOf(bytes, 100));
+    store.getFilesDirectory().openFile("a").write(100, bytes, 100, bytes.length - 100);
+    disk.loseByte("files/a", 9000);
+    store.resumeFiles(manifest);
+
+    StorageFile file = store.getFilesDirectory().openFile("a");
+    for (int position = 100; position < bytes.length; position += 100) {
+      file.write(position, bytes, position, 100);
+    }
+
+    assertThat(store.readStoredBytes("a", 0, 30_000)).isEqualTo(bytes);
+  }
+
+  @Test
+  void shouldKeepTrailingBytesWhileAnUnreadableExtentIsRepaired() {
+    byte[] bytes = createRandomBytes(20_000);
+    List<ManifestEntry> manifest = writeFile("a", Arrays.copyOf(bytes, 9000));
+    store.getFilesDirectory().openFile("a").write(9000, bytes, 9000, bytes.length - 9000);
+    disk.loseByte("files/a", 10);
+    Extent extent = new Snapshot(1, 1, new byte[0], manifest).listExtents().getFirst();
+
+    assertThat(store.writeExtent(extent, new ByteReader(bytes, 0, 9000))).isTrue();
+
+    assertThat(store.readStoredBytes("a", 0, 30_000)).isEqualTo(bytes);
+  }
+
+  private static byte[] createRandomBytes(int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(1).nextBytes(bytes);
+    return bytes;
+  }
+
+  private List<ManifestEntry> writeFile(String name, byte[] bytes) {
+    store.getFilesDirectory().createFile(name).write(0, bytes, 0, bytes.length);
+    return store.createManifest(List.of(new RetainedFile(name, bytes.length)));
   }
 
   private void applyEntriesAfter(long appliedIndex) {

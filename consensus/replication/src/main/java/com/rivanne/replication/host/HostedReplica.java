@@ -438,8 +438,8 @@ final class HostedReplica implements ApplyScheduler.Applier {
     requestFlush();
   }
 
-  private void onSnapshotNeeded(int leaderId) {
-    binding.execute(() -> lifecycle.requestDownload(leaderId));
+  private void onSnapshotNeeded(int leaderId, long minIndex) {
+    binding.execute(() -> lifecycle.requestSnapshot(leaderId, minIndex));
   }
 
   private DiskCondition getDiskCondition() {

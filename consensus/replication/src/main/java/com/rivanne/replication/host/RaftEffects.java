@@ -11,22 +11,29 @@ import com.rivanne.replication.loop.LoopBinding;
 import com.rivanne.replication.peer.PeerNetwork;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out one group's Raft effects on its event loop's network and disk. */
 final class RaftEffects implements RaftOutput {
+  /** Implements {@link RaftOutput#requestSnapshot}. */
+  interface SnapshotRequestHandler {
+    void requestSnapshot(int leaderId, long minIndex);
+  }
+
   private final LoopBinding binding;
   private final int groupId;
   private final LongConsumer onPersisted;
-  private final IntConsumer onSnapshotNeeded;
+  private final SnapshotRequestHandler onSnapshotNeeded;
   // Only the replica's event loop writes it.
   private final AtomicLong appendedBytes = new AtomicLong();
   private @Nullable DeferredSnapshotLoss snapshotLoss;
 
   RaftEffects(
-      LoopBinding binding, int groupId, LongConsumer onPersisted, IntConsumer onSnapshotNeeded) {
+      LoopBinding binding,
+      int groupId,
+      LongConsumer onPersisted,
+      SnapshotRequestHandler onSnapshotNeeded) {
     this.binding = binding;
     this.groupId = groupId;
     this.onPersisted = onPersisted;
@@ -87,8 +94,7 @@ final class RaftEffects implements RaftOutput {
 
   @Override
   public void requestSnapshot(int leaderId, long minIndex) {
-    // The leader's latest snapshot is never older than the start of its log.
-    onSnapshotNeeded.accept(leaderId);
+    onSnapshotNeeded.requestSnapshot(leaderId, minIndex);
   }
 
   private void recordSnapshotLoss() {

@@ -7,11 +7,9 @@ import com.rivanne.replication.loop.LoopContext;
 import com.rivanne.replication.machine.StateMachineLifecycle;
 import com.rivanne.replication.peer.PeerNetwork;
 import com.rivanne.replication.snapshot.SnapshotMessage;
-import com.rivanne.storage.CorruptDataException;
-import com.rivanne.storage.Directory;
 import com.rivanne.storage.Extent;
 import com.rivanne.storage.Snapshot;
-import com.rivanne.storage.StorageFile;
+import com.rivanne.storage.SnapshotStore;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.EventLoop;
@@ -118,19 +116,11 @@ final class SnapshotUpload implements ConnectionHandler {
 
   private void readFile(
       Connection connection, HostedReplica replica, SnapshotMessage.ReadFile read) {
-    Directory directory = replica.getLifecycle().getStore().getFilesDirectory();
-    var chunk = new SnapshotMessage.Chunk(readExistingBytes(directory, read));
+    SnapshotStore store = replica.getLifecycle().getStore();
+    var chunk =
+        new SnapshotMessage.Chunk(
+            store.readStoredBytes(read.name(), read.position(), read.length()));
     loop.execute(() -> sendResponse(connection, chunk));
-  }
-
-  private static byte[] readExistingBytes(Directory directory, SnapshotMessage.ReadFile read) {
-    try (StorageFile file = directory.openFile(read.name())) {
-      int length = Math.clamp(file.getLength() - read.position(), 0, read.length());
-      return file.readBytes(read.position(), length);
-    } catch (CorruptDataException e) {
-      // The file is missing or unreadable, or ends before the position.
-      return new byte[0];
-    }
   }
 
   /** A range may be missing because it is obsolete or not written yet, so the manifest decides. */

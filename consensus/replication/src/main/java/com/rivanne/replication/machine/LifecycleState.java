@@ -52,7 +52,7 @@ sealed interface LifecycleState {
    */
   record Preserving() implements LifecycleState {}
 
-  /** The file worker truncates the files to the stored snapshot and reads a state machine. */
+  /** The file worker hides the bytes beyond the stored snapshot and reads a state machine. */
   record Restoring(Reason reason) implements Replacing {}
 
   /** The state machine applies committed entries. */

@@ -47,6 +47,9 @@ import org.slf4j.LoggerFactory;
  * entries even if all of them remain, because the next write may recycle the released ones. The
  * entries, a corrupt snapshot and the retained files stay on disk until a leader sends entries or
  * asks for a download. So do the bytes beyond the manifest after a loss of the WAL.
+ *
+ * <p>A restored state machine overwrites the bytes beyond its manifest. The rest of them is deleted
+ * only once it has applied every entry from which they can stem, since they may be the last copy.
  */
 public final class StateMachineLifecycle {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateMachineLifecycle.class);
@@ -70,6 +73,12 @@ public final class StateMachineLifecycle {
   private long snapshotIndex;
   private long snapshotTimeNs;
   private long downloadRequestTimeNs;
+  private long leaderBaseIndex;
+  private boolean hasTrailingBytes;
+  // The files hold no byte of a committed entry beyond both indexes. The first is the last index of
+  // a leader's log that the replica has matched, and the second that of any download.
+  private long matchedIndex;
+  private long downloadIndex;
   private @Nullable DryRunResult dryRunResult;
 
   public StateMachineLifecycle(
@@ -170,6 +179,16 @@ public final class StateMachineLifecycle {
     return true;
   }
 
+  /** As {@link #requestDownload}, for a leader whose log starts after {@code minIndex}. */
+  public void requestSnapshot(int leaderId, long minIndex) {
+    leaderBaseIndex = minIndex;
+    if (state instanceof Downloading(Reason reason, SnapshotDownload download)
+        && reason != Reason.REPAIR) {
+      download.setLeaderBaseIndex(minIndex);
+    }
+    requestDownload(leaderId);
+  }
+
   /** Replaces the state machine with a snapshot, preferably that of {@code leaderId}. */
   public void requestDownload(int leaderId) {
     downloadRequestTimeNs = getTimeNs();
@@ -233,6 +252,8 @@ public final class StateMachineLifecycle {
   public void pollTransitions() {
     if (state instanceof Preserving && isLogContinuedByLeader()) {
       releaseFiles();
+    } else if (state instanceof Running(StateMachineDriver driver) && hasTrailingBytes) {
+      deleteTrailingBytesIfObsolete(driver);
     } else if (state instanceof Downloading(Reason reason, SnapshotDownload download)
         && reason != Reason.REPAIR
         && (download.hasExhaustedPeers()
@@ -249,6 +270,16 @@ public final class StateMachineLifecycle {
   public void stopReplica(Runnable onStopped) {
     backupPin.releasePin();
     closeMachine(new Stopped(), () -> binding.execute(onStopped));
+  }
+
+  private void deleteTrailingBytesIfObsolete(StateMachineDriver driver) {
+    if (raft.isCurrent()) {
+      matchedIndex = Math.min(matchedIndex, raft.getLastIndex());
+    }
+    if (driver.getAppliedIndex() >= Math.max(matchedIndex, downloadIndex)) {
+      hasTrailingBytes = false;
+      driver.getHandle().getWriter().execute(store::deleteTrailingBytes);
+    }
   }
 
   private void releaseFiles() {
@@ -337,7 +368,7 @@ public final class StateMachineLifecycle {
       restoreMachine(reason);
       return;
     }
-    var installer = new SnapshotInstaller(store);
+    var installer = new SnapshotInstaller(store, stored == null ? List.of() : stored.files());
     // Preserved files extend beyond the stored snapshot, so only a later snapshot may replace them.
     long minIndex = reason == Reason.REPLACE_PRESERVED ? snapshotIndex + 1 : snapshotIndex;
     var download =
@@ -348,7 +379,11 @@ public final class StateMachineLifecycle {
             raft,
             installer,
             fileWorker,
+            index -> downloadIndex = Math.max(downloadIndex, index),
             snapshot -> onSnapshotInstalled(reason, snapshot));
+    if (reason != Reason.REPAIR) {
+      download.setLeaderBaseIndex(leaderBaseIndex);
+    }
     state = new Downloading(reason, download);
     download.preferSource(preferredSourceId);
     if (stored == null || stored.index() != snapshotIndex) {
@@ -407,7 +442,7 @@ public final class StateMachineLifecycle {
     if (usesOverlay) {
       return factory.restoreMachine(handle, store.openOverlay(manifest), encodedState);
     }
-    store.restoreFiles(manifest);
+    store.resumeFiles(manifest);
     return factory.restoreMachine(handle, store.getFilesDirectory(), encodedState);
   }
 
@@ -415,6 +450,8 @@ public final class StateMachineLifecycle {
     boolean dryRun = reason == Reason.DRY_RUN;
     var driver = new StateMachineDriver(machine, handle, raft, snapshotIndex, dryRun, backupPin);
     snapshotTimeNs = getTimeNs();
+    hasTrailingBytes = true;
+    matchedIndex = Long.MAX_VALUE;
     if (dryRun) {
       state = new DryRunning(driver);
       machine.onDryRunStart();

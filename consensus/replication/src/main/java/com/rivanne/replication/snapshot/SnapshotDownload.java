@@ -10,6 +10,7 @@ import com.rivanne.storage.Snapshot;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class SnapshotDownload {
   private final RaftReplica raft;
   private final SnapshotInstaller installer;
   private final Executor fileWorker;
+  // Gets the index of each snapshot whose extents may be written.
+  private final LongConsumer onTarget;
   private final Consumer<Snapshot> onComplete;
   // Covers missingBytes from the first write of an attempt until its end.
   private final DownloadSpace.Reservation reservation;
@@ -40,6 +43,7 @@ public final class SnapshotDownload {
   private int nextPeerIndex;
   private int attemptsSinceProgress;
   private long missingBytes;
+  private long leaderBaseIndex;
   private boolean storing;
   private boolean postponed;
 
@@ -56,6 +60,7 @@ public final class SnapshotDownload {
       RaftReplica raft,
       SnapshotInstaller installer,
       Executor fileWorker,
+      LongConsumer onTarget,
       Consumer<Snapshot> onComplete) {
     this.context = context;
     this.groupId = groupId;
@@ -63,6 +68,7 @@ public final class SnapshotDownload {
     this.raft = raft;
     this.installer = installer;
     this.fileWorker = fileWorker;
+    this.onTarget = onTarget;
     this.onComplete = onComplete;
     reservation = context.disk().getDownloadSpace().createReservation();
   }
@@ -70,6 +76,11 @@ public final class SnapshotDownload {
   /** Directs the next attempt to {@code peerId}, if that is a peer. */
   public void preferSource(int peerId) {
     nextPeerIndex = Math.max(0, listPeerIds().indexOf(peerId));
+  }
+
+  /** Makes further attempts refuse a snapshot that the leader's log does not continue. */
+  public void setLeaderBaseIndex(long index) {
+    leaderBaseIndex = index;
   }
 
   /** Verifies the files of the stored snapshot, so that only corrupt extents are fetched. */
@@ -129,7 +140,7 @@ public final class SnapshotDownload {
     if (progress != null && failedRoundCount % 2 == 0) {
       fetchExtents(source, progress);
     } else {
-      source.fetchSnapshot(minIndex, this::beginInstall);
+      source.fetchSnapshot(Math.max(minIndex, leaderBaseIndex), this::beginInstall);
     }
   }
 
@@ -155,9 +166,11 @@ public final class SnapshotDownload {
     // local files. That is unknown if the log is damaged.
     boolean mayDeleteFiles =
         snapshot.index() > raft.getLastIndex() && raft.getTrust() != Trust.DAMAGED;
+    boolean isReserveExhausted = context.disk().isReserveExhausted();
+    onTarget.accept(snapshot.index());
     runDiskStep(
         new Progress(snapshot),
-        () -> installer.beginInstall(snapshot, usableBytes, mayDeleteFiles));
+        () -> installer.beginInstall(snapshot, usableBytes, mayDeleteFiles, isReserveExhausted));
   }
 
   private void saveTarget(Snapshot target) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class SnapshotInstaller {
   private static final int MAX_EXTENTS_PER_FETCH = 8;
 
   private final SnapshotStore store;
+  private final List<ManifestEntry> storedFiles;
   private final Set<Extent> verifiedExtents = new HashSet<>();
   private final Queue<Extent> missingExtents = new ArrayDeque<>();
   // The extents of the target that have not been looked at.
@@ -33,8 +35,13 @@ public final class SnapshotInstaller {
   // The target, unless it is the stored snapshot.
   private @Nullable Snapshot unsavedTarget;
 
-  public SnapshotInstaller(SnapshotStore store) {
+  // Whether the installation of unsavedTarget deletes all files that it does not list.
+  private boolean deletesUnlistedFiles;
+
+  /** {@code storedFiles} is the manifest of the stored snapshot, or empty without an intact one. */
+  public SnapshotInstaller(SnapshotStore store, List<ManifestEntry> storedFiles) {
     this.store = store;
+    this.storedFiles = storedFiles;
   }
 
   /** Exempts the extents of {@code snapshot} from verification, which the scrubber does anyway. */
@@ -52,9 +59,15 @@ public final class SnapshotInstaller {
    * Targets a peer's snapshot. Returns the first extents to fetch, or none if all are stored.
    *
    * @param mayDeleteFiles whether to delete the files that {@code received} does not list, if it
-   *     fits into {@code usableBytes} only without them. That invalidates the stored snapshot.
+   *     fits into {@code usableBytes} only without them. That invalidates the stored snapshot. If
+   *     {@code isReserveExhausted}, they are deleted after the installation at the latest.
    */
-  List<Extent> beginInstall(Snapshot received, long usableBytes, boolean mayDeleteFiles) {
+  List<Extent> beginInstall(
+      Snapshot received, long usableBytes, boolean mayDeleteFiles, boolean isReserveExhausted) {
+    if (unsavedTarget == null) {
+      store.syncBytesBeyond(storedFiles);
+    }
+    deletesUnlistedFiles = mayDeleteFiles && isReserveExhausted;
     unsavedTarget = received;
     setTarget(received);
     SpaceEstimate estimate = estimateSpace();
@@ -69,11 +82,21 @@ public final class SnapshotInstaller {
     return findMissingExtents();
   }
 
-  /** Replaces the stored snapshot with the target, of which no extent may be missing. */
+  /**
+   * Replaces the stored snapshot with the target, of which no extent may be missing. Deletes the
+   * files that only the replaced snapshot lists. Any other unlisted file may be later than the
+   * target.
+   */
   void saveTarget() {
-    if (unsavedTarget != null) {
-      store.installSnapshot(unsavedTarget);
+    if (unsavedTarget == null) {
+      return;
     }
+    store.installSnapshot(unsavedTarget);
+    Set<String> storedNames =
+        storedFiles.stream().map(ManifestEntry::name).collect(Collectors.toSet());
+    estimateSpace().obsoleteFileLengths().keySet().stream()
+        .filter(name -> deletesUnlistedFiles || storedNames.contains(name))
+        .forEach(store.getFilesDirectory()::deleteFile);
   }
 
   /**
