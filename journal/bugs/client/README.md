@@ -20,3 +20,4 @@
 - [A slow listener's backlog delayed the reconnect beyond the grace period](slow-listener-delays-reconnect.md)
 - [A slow listener made cancel-on-disconnect fire](slow-listener-heartbeats.md)
 - [A silent gateway used up the grace period of a failover](silent-gateway-at-failover.md)
+- [A client ignored a gateway that was added before it started](outdated-gateway-subset.md)

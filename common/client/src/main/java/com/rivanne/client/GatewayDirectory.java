@@ -38,9 +38,11 @@ final class GatewayDirectory {
       return current;
     }
     List<Endpoint.ClientPort> updated = new ArrayList<>(current);
-    updated.removeIf(port -> previous.contains(port) && !announced.contains(port));
+    // A subset can also be an outdated list, so a session that loses a gateway takes all others.
+    boolean hasLostGateway =
+        updated.removeIf(port -> previous.contains(port) && !announced.contains(port));
     for (Endpoint.ClientPort port : announced) {
-      if (!previous.contains(port) && !updated.contains(port)) {
+      if ((hasLostGateway || !previous.contains(port)) && !updated.contains(port)) {
         updated.add(random.nextInt(updated.size() + 1), port);
       }
     }

@@ -28,6 +28,12 @@ class GatewayDirectoryTest {
   }
 
   @Test
+  void shouldTakeAllGatewaysOnceOneOfASubsetIsRemoved() {
+    assertThat(applyList(List.of(1, 2), 0, 1, 2, 3, 4)).containsExactly(1, 2);
+    assertThat(applyList(List.of(1, 2), 1, 2, 3, 4)).containsExactlyInAnyOrder(2, 3, 4);
+  }
+
+  @Test
   void shouldCompleteAListThatNamesARemovedGateway() {
     assertThat(applyList(List.of(1, 2), 2, 2, 3)).containsExactlyInAnyOrder(1, 2, 3);
   }
