@@ -11,6 +11,8 @@ spent 4 s on the silent gateway. The shards saw only a disconnect.
 
 - Each retryable session error other than a timeout tells the shards that the session was *dismissed*, also if it refuses a logon with a valid token. They treat it as a connection that has just
   fallen silent: the period starts 3 s after the last dismissal, unless the session logs on.
+- A FIX Logon that the venue delays or refuses does the same through a short connection in the session's name (`LogonPresence`). One that proves wrong
+  in itself is withdrawn, so an engine with wrong sequence numbers cannot keep its orders live.
 - A change of the listing closes no session that can read it. `ListingAnnouncer` sends it in batches, and a waiting session counts as congested, so no report overtakes it.
 - A gateway does not count a session as silent while it throttles its input.
 - The Java client [tries other gateways meanwhile](../client/silent-gateway-at-failover.md).
@@ -21,6 +23,6 @@ spent 4 s on the silent gateway. The shards saw only a disconnect.
 | Hold the period for as long as the gateway refuses | A dead client's orders would stay for the whole outage |
 | Announce to every session at once | 10,000 instruments times 32,768 sessions are gigabytes of output |
 
-**Tests.** `HealthyClientScenarioTest` and `LargeListingChangeTest`. The throttled case was found by reading.
+**Tests.** `HealthyClientScenarioTest`, `FixGracePeriodTest` and `LargeListingChangeTest`. The throttled case was found by reading, and has no test.
 
 **Cost.** A client that dies at its dismissal keeps its orders 3 s longer. A refused logon with a grace period costs one message to each matching loop.

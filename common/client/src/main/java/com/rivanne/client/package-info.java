@@ -67,9 +67,9 @@
  * <p>A session learns of added and removed gateways, and an added one becomes the preferred gateway
  * of an equal share of the sessions. If the credential's {@code gateways} lists only some of the
  * cluster's, the session uses those and the ones added later, until one of its own is removed. It
- * then uses all, as it does if it lists an unknown one. A session that knows no gateway by its advertised address, as behind a proxy, or whose
- * group is from {@code SessionGroup.createWithFixedGateways}, keeps its list. The credential file
- * is never rewritten.
+ * then uses all, as it does if it lists an unknown one. A session that knows no gateway by its
+ * advertised address, as behind a proxy, or whose group is from {@code
+ * SessionGroup.createWithFixedGateways}, keeps its list. The credential file is never rewritten.
  *
  * <h2>The allocation-free API</h2>
  *

@@ -45,6 +45,7 @@ public final class FixSession {
   private @Nullable String firstMessage;
   private @Nullable VenueSession venueSession;
   private @Nullable ActiveSession active;
+  private @Nullable LogonPresence logonPresence;
   private int remainingTicks = LOGON_TIMEOUT_TICKS;
   // The ticks since the connection closed with held input, and the oldest request at the last one.
   private int drainTickCount;
@@ -154,6 +155,7 @@ public final class FixSession {
       closed = true;
       presence.onDisconnect();
       remainingTicks = FINAL_SAVE_TIMEOUT_TICKS;
+      closeLogonPresence();
       recordLogout();
       if (active == null) {
         releaseResources();
@@ -231,17 +233,28 @@ public final class FixSession {
       logon = MessageParser.parseMessage(text);
       String token = Fields.getText(logon, Password.FIELD, "");
       SessionOptions options = SessionOptions.parseLogon(logon);
+      if (logonPresence == null) {
+        logonPresence = new LogonPresence(venue, token, options.cancelOnDisconnect());
+      }
       if (venue.limits().isStopping()) {
+        logonPresence.announcePresence();
         closeSession();
       } else if (venue.limits().tryAddSession(token)) {
         venueSession = new VenueSession(venue, options, connectionDay, token, new VenueListener());
       } else {
+        logonPresence.announcePresence();
         logOut("the credential has too many FIX sessions on this gateway");
       }
     } catch (InvalidMessage _) {
       logOut("the first message has an invalid header, field or CheckSum");
     } catch (InvalidFieldException e) {
       logOut(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void closeLogonPresence() {
+    if (logonPresence != null) {
+      logonPresence.close();
     }
   }
 
@@ -334,6 +347,7 @@ public final class FixSession {
         active = new ActiveSession(source, link, logon, FixSession.this::closeSession);
         active.onSave(state);
         firstMessage = null;
+        closeLogonPresence();
         recordLogon();
         active.answerLogon();
         processHeldMessages();
@@ -364,6 +378,14 @@ public final class FixSession {
 
     @Override
     public void onFailure(String cause) {
+      if (logonPresence != null && venueSession != null && !loggedOn) {
+        // Without a logon at the gateway, nothing of the initiator's Logon has been judged yet.
+        if (venueSession.getClient().isLoggedOn()) {
+          logonPresence.withdrawPresence();
+        } else {
+          logonPresence.announcePresence();
+        }
+      }
       logOut(cause);
     }
   }

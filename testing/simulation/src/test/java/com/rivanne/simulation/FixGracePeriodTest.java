@@ -4,6 +4,7 @@ import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +77,45 @@ class FixGracePeriodTest extends FixScenario {
     runFor(15);
     assertThat(isOrderCancelled()).isFalse();
     runFor(15);
+    assertThat(isOrderCancelled()).isTrue();
+  }
+
+  @Test
+  void shouldKeepOrderWhileGatewayRefusesLogons() {
+    SimulatedNode gateway = findOtherGateway();
+    initiator.logOn(gateway, "7002=2000");
+    initiator.exchangeMessage(ORDER);
+    gateway.prepareShutdown();
+
+    for (int count = 0; count < 5; count++) {
+      initiator.disconnect();
+      assertThat(initiator.logOn(gateway, "7002=2000"))
+          .noneMatch(answer -> getField(answer, 35).equals("A"));
+    }
+
+    assertThat(isOrderCancelled()).isFalse();
+    initiator.disconnect();
+    runFor(4);
+    assertThat(isOrderCancelled()).isTrue();
+  }
+
+  @Test
+  void shouldNotRestartGracePeriodForDelayedLogonThatIsWrong() {
+    SimulatedNode gateway = findOtherGateway();
+    initiator.logOn(gateway, "7002=8000");
+    initiator.exchangeMessage(ORDER);
+    initiator.disconnect();
+    runFor(3);
+    // Each logon at the gateway now takes several slow round trips.
+    var network = run.simulator().getNetwork();
+    network.setDelay(Duration.ofMillis(60), Duration.ofMillis(61));
+
+    initiator.logOn(gateway, "7002=8000", "789=1000");
+    runFor(2);
+    initiator.disconnect();
+
+    network.setDelay(Duration.ofNanos(20_000), Duration.ofNanos(300_000));
+    runFor(1);
     assertThat(isOrderCancelled()).isTrue();
   }
 

@@ -1,0 +1,86 @@
+package com.rivanne.fix;
+
+import com.rivanne.client.CancelOnDisconnect;
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ClientSession;
+import com.rivanne.client.SessionListener;
+import com.rivanne.fix.venue.Venue;
+import com.rivanne.protocol.wire.LogonAccepted;
+import com.rivanne.protocol.wire.Presence;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops the grace period of an initiator whose Logon the venue delays or refuses for a reason of
+ * its own. It logs on to the gateway in the session's name, and the gateway tells the shards of
+ * either outcome. A Logon that is wrong in itself restarts no period. Owned by the event loop.
+ */
+final class LogonPresence implements SessionListener {
+  private static final long MAX_LOGON_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long OUTCOME_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Venue venue;
+  private final String token;
+  private final @Nullable CancelOnDisconnect setting;
+  private @Nullable ClientSession session;
+  private boolean hasOutcome;
+  private boolean withdrawn;
+  private boolean closed;
+
+  /** Does nothing if {@code setting} is null. */
+  LogonPresence(Venue venue, String token, @Nullable CancelOnDisconnect setting) {
+    this.venue = venue;
+    this.token = token;
+    this.setting = setting;
+    if (setting != null) {
+      venue.loop().schedule(MAX_LOGON_DELAY_NS, this::announcePresence);
+    }
+  }
+
+  /** Idempotent. */
+  void announcePresence() {
+    if (setting != null && session == null && !closed) {
+      session =
+          venue.openSession(token, ClientOptions.DEFAULT.withCancelOnDisconnect(setting), this);
+    }
+  }
+
+  /** Makes {@link #close} count the period from the session's previous connection again. */
+  void withdrawPresence() {
+    withdrawn = true;
+  }
+
+  /** Call when the Logon is answered or its connection has ended. Idempotent. */
+  void close() {
+    if (!closed && session != null) {
+      venue.loop().schedule(hasOutcome ? 0 : OUTCOME_TIMEOUT_NS, this::closeSession);
+    }
+    closed = true;
+  }
+
+  @Override
+  public void onLogon(LogonAccepted logon) {
+    recordOutcome();
+  }
+
+  @Override
+  public void onDisconnect(String reason) {
+    recordOutcome();
+  }
+
+  private void recordOutcome() {
+    hasOutcome = true;
+    if (closed) {
+      venue.loop().execute(this::closeSession);
+    }
+  }
+
+  private void closeSession() {
+    if (session != null) {
+      if (withdrawn) {
+        session.sendPresence(new Presence(Presence.State.ABSENT, Presence.MAX_ABSENT_MS));
+      }
+      session.close();
+    }
+  }
+}
