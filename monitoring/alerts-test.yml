@@ -22,6 +22,7 @@ tests:
       - { series: 'rivanne_gateway_ack_latency_seconds_bucket{le="+Inf"}', values: 0+1000x70 }
       - { series: 'rivanne_gateway_unreachable_shards{instance="gateway-1"}', values: 0x20 1x50 }
       - { series: 'rivanne_replica_disk_healthy{instance="matching-1"}', values: 1x20 0x50 }
+      - { series: 'rivanne_heap_full{instance="matching-1"}', values: 0x20 1x50 }
       - { series: 'rivanne_disk_free_bytes{instance="matching-1"}', values: 1000x20 1000-10x50 }
       # 14 days and 15 minutes.
       - { series: 'rivanne_certificate_expiry_timestamp_seconds{instance="gateway-1"}', values: 1210500x70 }
@@ -42,5 +43,6 @@ tests:
           - { labels: '{alertname="SlowAcknowledgements"}', value: 1 }
           - { labels: '{alertname="ShardsUnreachable"}', value: 1 }
           - { labels: '{alertname="DiskUnhealthy"}', value: 1 }
+          - { labels: '{alertname="HeapFull"}', value: 1 }
           - { labels: '{alertname="DiskFillingUp"}', value: 1 }
           - { labels: '{alertname="CertificateExpiring"}', value: 1 }

@@ -70,6 +70,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The disk of {{ $labels.instance }} is nearly full, stalled or corrupt" }
 
+      - alert: HeapFull
+        expr: rivanne_heap_full == 1
+        for: 10s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has too little heap, so its shards refuse new orders" }
+
       - alert: DiskFillingUp
         expr: predict_linear(rivanne_disk_free_bytes[15m], 2 * 3600) < 0
         for: 10m

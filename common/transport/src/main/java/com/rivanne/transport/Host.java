@@ -25,4 +25,12 @@ public interface Host {
   long getProcessId();
 
   long getMaxHeapBytes();
+
+  /**
+   * Returns whether the latest measurement found more than {@code limitBytes} of live heap, which
+   * leaves out garbage. Never blocks, so poll it.
+   */
+  default boolean exceedsLiveHeap(long limitBytes) {
+    return false;
+  }
 }

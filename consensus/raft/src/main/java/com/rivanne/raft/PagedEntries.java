@@ -80,6 +80,11 @@ final class PagedEntries {
     }
   }
 
+  long estimateHeapBytes() {
+    return pages.stream().mapToLong(page -> page.getArray().length).sum()
+        + (long) spareArrays.size() * MAX_PAGE_BYTES;
+  }
+
   /** Returns the last page that starts at or before {@code index}. */
   private LogPage findPage(long index) {
     if (index >= lastPage.getFirstIndex()) {

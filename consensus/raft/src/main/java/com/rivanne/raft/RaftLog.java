@@ -30,6 +30,10 @@ final class RaftLog {
     }
   }
 
+  long estimateHeapBytes() {
+    return entries.estimateHeapBytes();
+  }
+
   long getBaseIndex() {
     return baseIndex;
   }

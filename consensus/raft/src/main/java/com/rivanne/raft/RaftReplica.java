@@ -323,6 +323,11 @@ public final class RaftReplica {
     return log.countBytes(index, log.getLastIndex());
   }
 
+  /** Returns the heap of the entries in memory. */
+  public long estimateLogBytes() {
+    return log.estimateHeapBytes();
+  }
+
   /** Returns the state of each follower, or nothing on a non-leader. */
   public List<FollowerStatus> getFollowers() {
     Leader leader = roles.getLeader();

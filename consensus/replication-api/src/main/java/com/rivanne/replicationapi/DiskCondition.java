@@ -9,6 +9,11 @@ public enum DiskCondition {
   STALLED,
   /** A file is corrupt, and the state machine is stopped until it is repaired. */
   CORRUPT,
-  /** The disk is healthy, but filters and live states have reached their share of the heap. */
-  MEMORY_LOW
+  /** The disk is healthy, but the estimated or the measured heap has reached its limit. */
+  MEMORY_LOW;
+
+  /** Returns whether the disk itself is healthy, whatever the heap. */
+  public boolean isDiskHealthy() {
+    return this == HEALTHY || this == MEMORY_LOW;
+  }
 }

@@ -21,6 +21,14 @@ public interface StateMachineFactory {
   }
 
   /**
+   * Shrinks the caches that this event loop's state machines share towards {@code maxBytes}, and
+   * returns the heap that they take now. Called periodically.
+   */
+  default long limitSharedCaches(long maxBytes) {
+    return 0;
+  }
+
+  /**
    * Disconnects a running {@code machine} from this event loop, on which it is called. If the
    * replica leads, all its proposals are applied.
    */

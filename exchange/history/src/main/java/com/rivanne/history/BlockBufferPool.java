@@ -42,4 +42,10 @@ final class BlockBufferPool {
       spareBuffers.addLast(buffer);
     }
   }
+
+  long estimateHeapBytes() {
+    return spareBuffers.isEmpty()
+        ? 0
+        : (long) spareBuffers.size() * spareBuffers.getLast().getArray().length;
+  }
 }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * without a scan. Owned by the shard's event loop; changed only by log entries.
  */
 public final class BustTable {
+  // With its entries in both maps.
+  private static final int BYTES_PER_BUST = 300;
+
   private final NavigableMap<Long, Bust> bustsByReportSequence = new TreeMap<>();
   private final Map<FillKey, Bust> bustsByFill = new HashMap<>();
   private int lastDay;
@@ -89,5 +92,9 @@ public final class BustTable {
       }
     }
     return scan.createPageThrough(lastSequence);
+  }
+
+  long estimateHeapBytes() {
+    return (long) bustsByReportSequence.size() * BYTES_PER_BUST;
   }
 }

@@ -64,6 +64,15 @@ final class CompleteBlock {
     return shared ? null : buffer;
   }
 
+  long estimateHeapBytes() {
+    EventRows unpackedRows = rows;
+    if (unpackedRows != null) {
+      return unpackedRows.estimateHeapBytes();
+    }
+    ByteWriter packed = buffer;
+    return packed == null ? Objects.requireNonNull(payload).length : packed.getArray().length;
+  }
+
   private byte[] getPayload() {
     EventRows unpackedRows = rows;
     if (unpackedRows != null) {

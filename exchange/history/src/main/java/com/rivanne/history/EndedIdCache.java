@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Neither limit drops a generation that cancels still name. A backlog reaches further back only
  * gradually, so it meets the oldest generation before that expires, and keeps it and all later
- * ones. Only an eighth of the loop's heap bounds that, at about 25 bytes for a request.
+ * ones. Only the budget's reserve, of up to an eighth of the loop's heap, bounds that, at about 25
+ * bytes for a request. Beyond it, no generation is guaranteed.
  */
 final class EndedIdCache {
   static final int MAX_KEY_WORD_COUNT = 1 + ClientOrderId.TEXT_WORD_COUNT;
@@ -94,6 +95,19 @@ final class EndedIdCache {
     timeUs = newTimeUs;
     if (current != null && timeUs - current.getStartTimeUs() > MAX_GENERATION_DURATION_US) {
       startGeneration(Math.max(minCapacity, current.getCapacity() / 2));
+    }
+  }
+
+  /** Frees the oldest generation, or halves the only one, if the budget's reserve is exceeded. */
+  void trimGenerations() {
+    if (current == null || !budget.isReserveExceeded()) {
+      return;
+    }
+    if (generations.size() == 1 && current.getCapacity() > minCapacity) {
+      addGeneration(createGeneration(current.getCapacity() / 2));
+    }
+    if (generations.size() > 1) {
+      addBytes(-generations.removeFirst().getByteCount());
     }
   }
 

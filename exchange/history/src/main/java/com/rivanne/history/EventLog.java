@@ -22,6 +22,7 @@ final class EventLog {
   private static final int RATE_WINDOW_BLOCK_COUNT = 32;
   // An unpacked block is ten times as large.
   private static final int MAX_UNPACKED_BLOCK_COUNT = 128;
+  private static final int SAMPLED_BLOCK_INTERVAL = 16;
 
   private final HistoryConfig config;
   private final Workers workers;
@@ -90,6 +91,16 @@ final class EventLog {
 
   boolean isBacklogged() {
     return openBlockNumber - writtenBlockCount >= config.maxUnwrittenBlockCount();
+  }
+
+  /** Returns the heap of the blocks in memory, from a sample of them. */
+  long estimateHeapBytes() {
+    long byteCount = buffers.estimateHeapBytes();
+    for (int index = 0; index < cachedBlocks.size(); index += SAMPLED_BLOCK_INTERVAL) {
+      int blockCount = Math.min(SAMPLED_BLOCK_INTERVAL, cachedBlocks.size() - index);
+      byteCount += blockCount * cachedBlocks.get(index).estimateHeapBytes();
+    }
+    return byteCount + (encoder instanceof EventRows rows ? rows.estimateHeapBytes() : 0);
   }
 
   boolean isCached(long blockNumber) {

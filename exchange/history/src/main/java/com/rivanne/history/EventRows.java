@@ -207,6 +207,10 @@ final class EventRows implements BlockEncoder {
     words[headRow + KIND] = EventKinds.addExpiry(words[headRow + KIND], event.getCancelCause());
   }
 
+  long estimateHeapBytes() {
+    return (long) words.length * Long.BYTES + ids.estimateHeapBytes();
+  }
+
   private void setEnteringOrder(Event event) {
     words[headRow + ORDER_SEQUENCE] = event.orderSequence;
     words[headRow + REMAINDER] = event.remainingQuantity;

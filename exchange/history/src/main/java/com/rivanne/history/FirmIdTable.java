@@ -3,6 +3,7 @@ package com.rivanne.history;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.collections.ClientOrderIdPool;
+import com.rivanne.collections.RecordPool;
 import com.rivanne.history.column.TableReader;
 import com.rivanne.history.column.TableWriter;
 import com.rivanne.protocol.ClientOrderId;
@@ -264,8 +265,15 @@ final class FirmIdTable {
   }
 
   long estimateHeapBytes() {
-    return ((long) rows[NUMBER].length + rows[TEXT].length) * Long.BYTES
+    return RecordPool.estimateArrayBytes(rows[NUMBER].length)
+        + RecordPool.estimateArrayBytes(rows[TEXT].length)
         + pool.estimateHeapBytes(0);
+  }
+
+  /** Returns the heap of a finished {@link #captureCopy}, which exceeds that of its encoding. */
+  long estimateCopyBytes() {
+    long textWordCount = (long) pool.getPeakTextCount() * ClientOrderId.TEXT_WORD_COUNT;
+    return (rows[NUMBER].length + rows[TEXT].length + textWordCount) * Long.BYTES;
   }
 
   /** Copies the table, and returns its encoder for any thread. */

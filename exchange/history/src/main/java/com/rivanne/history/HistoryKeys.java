@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.history.index.KeyHasher;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.replication.HeapUsage;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -155,6 +156,22 @@ final class HistoryKeys {
   /** Returns the heap of the index's filters, with that of their next merge. */
   long estimateFilterBytes() {
     return index.estimateFilterBytes();
+  }
+
+  /** Flushes nothing. */
+  HeapUsage estimateHeapUsage() {
+    long bufferBytes =
+        records.estimateHeapBytes()
+            + (lentBatch == null ? 0 : lentBatch.records.estimateHeapBytes())
+            + index.estimateTableBytes();
+    long copyBytes = risingIds.sumTables(FirmIdTable::estimateCopyBytes);
+    // The copy for a backup also covers the bounds that the next close adds.
+    return new HeapUsage(
+        bufferBytes,
+        estimateFilterBytes() + risingIds.sumTables(FirmIdTable::estimateHeapBytes),
+        0,
+        2 * copyBytes,
+        copyBytes);
   }
 
   /** Notes the ID that a request in the open block carries. */

@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.collections.RecordPool;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 
@@ -31,6 +32,11 @@ final class IdBounds {
       raiseBound(request.getFirm(), request.getOriginalClientOrderId());
     }
     return rising;
+  }
+
+  long estimateHeapBytes() {
+    return RecordPool.estimateArrayBytes(numbers.length)
+        + RecordPool.estimateArrayBytes(texts.length);
   }
 
   private boolean raiseBound(int firm, ClientOrderId id) {

@@ -90,6 +90,19 @@ final class InFlightKeys {
     }
   }
 
+  /** Releases all {@code addedCount} requests, and frees the array of a backlog. */
+  void releaseAll(long addedCount) {
+    releasedCount = addedCount;
+    if (slots.length > MIN_SLOT_COUNT * SLOT_WORDS) {
+      slots = new long[MIN_SLOT_COUNT * SLOT_WORDS];
+      wordCount = slots.length;
+    }
+  }
+
+  long estimateHeapBytes() {
+    return (long) slots.length * Long.BYTES;
+  }
+
   private int findSlot(long hash) {
     for (int slot = getHomeSlot(hash); isLive(slot); slot = getNextSlot(slot)) {
       if (slots[slot + KEY] >>> DISTANCE_BITS == hash) {

@@ -187,6 +187,12 @@ final class KeyIndex {
     return totalBytes + mergeBytes;
   }
 
+  /** Returns the heap of the tables in memory. */
+  long estimateTableBytes() {
+    return tables.stream().mapToLong(RecentTable::estimateHeapBytes).sum()
+        + (spareTable == null ? 0 : spareTable.estimateHeapBytes());
+  }
+
   /** Starts to follow the rules of cluster version 2, under which most events have no entry. */
   void enableOmission() {
     omissionEnabled = true;

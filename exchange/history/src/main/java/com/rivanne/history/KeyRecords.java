@@ -95,6 +95,10 @@ final class KeyRecords {
         + (hasText() ? CacheLines.preloadWords(texts, textWordCount, 3 * count) : 0);
   }
 
+  long estimateHeapBytes() {
+    return ((long) words.length + texts.length) * Long.BYTES;
+  }
+
   private void addRecord(long scope, long value) {
     int offset = wordCount;
     words[offset] = scope;

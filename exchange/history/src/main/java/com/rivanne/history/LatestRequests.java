@@ -106,6 +106,22 @@ final class LatestRequests {
     }
   }
 
+  /** Releases every request, and frees the arrays of a backlog. */
+  void releaseAll() {
+    releasedCount = addedCount;
+    if (arrayCapacity > MIN_CAPACITY) {
+      capacity = MIN_CAPACITY;
+      arrayCapacity = MIN_CAPACITY;
+      rows = new long[MIN_CAPACITY * ROW_WORDS];
+      texts = new long[0];
+      extensions = new long[0];
+    }
+  }
+
+  long estimateHeapBytes() {
+    return ((long) rows.length + texts.length + extensions.length) * Long.BYTES;
+  }
+
   /**
    * Returns whether the own key of request {@code number} is {@code id}, an ID in {@code other}.
    */

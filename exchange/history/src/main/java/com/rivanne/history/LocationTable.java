@@ -8,6 +8,8 @@ import java.util.Arrays;
  */
 final class LocationTable {
   static final long NO_LOCATION = -1;
+  // On average, since a quarter to half of the slots are in use.
+  static final int BYTES_PER_LOCATION = 48;
 
   private static final int PARTITION_BITS = 6;
   // The complement of the hash, so that a zeroed slot is empty, and then the location.

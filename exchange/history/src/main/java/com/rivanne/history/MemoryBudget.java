@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * because a shard returns its share after it has moved to another loop.
  */
 final class MemoryBudget {
-  private final long limitBytes;
-  private final long reserveLimitBytes;
+  private volatile long limitBytes;
+  private volatile long reserveLimitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
   MemoryBudget(long limitBytes) {
@@ -17,8 +17,16 @@ final class MemoryBudget {
 
   /** Entries that are in use may exceed {@code limitBytes}, up to {@code reserveLimitBytes}. */
   MemoryBudget(long limitBytes, long reserveLimitBytes) {
-    this.limitBytes = limitBytes;
-    this.reserveLimitBytes = Math.max(limitBytes, reserveLimitBytes);
+    setLimits(limitBytes, reserveLimitBytes);
+  }
+
+  void setLimits(long newLimitBytes, long newReserveLimitBytes) {
+    limitBytes = newLimitBytes;
+    reserveLimitBytes = Math.max(newLimitBytes, newReserveLimitBytes);
+  }
+
+  long getUsedBytes() {
+    return usedBytes.get();
   }
 
   /** {@code byteCount} is negative for memory that has been freed. */

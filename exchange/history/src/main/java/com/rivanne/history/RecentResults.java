@@ -55,4 +55,8 @@ final class RecentResults {
   static long getValue(long result) {
     return Math.max(OrderIds.NONE, result - 1);
   }
+
+  long estimateHeapBytes() {
+    return (long) results.length * Long.BYTES;
+  }
 }

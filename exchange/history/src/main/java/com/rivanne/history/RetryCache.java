@@ -24,8 +24,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>It holds all requests of each complete block that two searches have read in close succession.
  * In a storm, it loads the whole range of blocks in which the last 16 searches ended, if four
  * searches wait for each block. An event loop's shards share its 4M entries, which are dropped
- * within 20 s. For 20 s after frequent retries, a leader also <em>retains</em> the requests of the
- * last 500 ms with their results, up to 196,608.
+ * within 20 s, and sooner if they exceed their share of {@link #setMaxBytes}. For 20 s after
+ * frequent retries, a leader also <em>retains</em> the requests of the last 500 ms with their
+ * results, up to 196,608.
  */
 public final class RetryCache {
   /** The interval at which the owner calls {@link #evictOldGeneration}. */
@@ -38,17 +39,22 @@ public final class RetryCache {
   // has grown by more blocks. Other retries would not repay the decoding of a whole block.
   private static final int MAX_BLOCKS_BETWEEN_MISSES = 1;
   private static final long ENDED_ID_BYTES_PER_CACHED_REQUEST = 24;
-  private static final int ENDED_ID_HEAP_DIVISOR = 8;
-  private static final int UNUSED_ID_HEAP_DIVISOR = 16;
+  // Of the bytes for all caches, each generation and the unused IDs get one share, and the ended
+  // IDs
+  // two.
+  private static final int SHARE_COUNT = 5;
+  private static final int HEAP_SHARE_DIVISOR = 16;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
   private static final AtomicLong LAST_OWNER_ID = new AtomicLong();
 
   private final int generationCapacity;
-  private final MemoryBudget endedIdBudget;
-  private final MemoryBudget unusedIdBudget;
+  private final long maxShareBytes;
+  private final MemoryBudget endedIdBudget = new MemoryBudget(0);
+  private final MemoryBudget unusedIdBudget = new MemoryBudget(0);
   private final ByteReader reader = new ByteReader();
   private Generation young = new Generation();
   private Generation old = new Generation();
+  private long shareBytes;
 
   // Only written, so that the compiler cannot remove the loads of addBlock.
   @SuppressWarnings("UnusedVariable")
@@ -65,11 +71,33 @@ public final class RetryCache {
    * @param loopHeapBytes the node's maximum heap, divided by the number of its event loops
    */
   public RetryCache(int capacity, long loopHeapBytes) {
-    unusedIdBudget = new MemoryBudget(loopHeapBytes / UNUSED_ID_HEAP_DIVISOR);
     generationCapacity = capacity / 2;
-    endedIdBudget =
-        new MemoryBudget(
-            capacity * ENDED_ID_BYTES_PER_CACHED_REQUEST, loopHeapBytes / ENDED_ID_HEAP_DIVISOR);
+    maxShareBytes = loopHeapBytes / HEAP_SHARE_DIVISOR;
+    setMaxBytes(Long.MAX_VALUE);
+  }
+
+  /**
+   * Limits this cache and those of {@link #getEndedIdBudget} and {@link #getUnusedIdBudget}
+   * together. They never get more than 5/16 of the loop's heap. The latter two shrink in {@code
+   * trimGenerations}.
+   */
+  public void setMaxBytes(long maxBytes) {
+    shareBytes = Math.min(maxShareBytes, maxBytes / SHARE_COUNT);
+    long endedIdBytes = 2L * generationCapacity * ENDED_ID_BYTES_PER_CACHED_REQUEST;
+    endedIdBudget.setLimits(Math.min(endedIdBytes, 2 * shareBytes), 2 * shareBytes);
+    // The generation that starts last exceeds the limit.
+    unusedIdBudget.setLimits(shareBytes, 2 * shareBytes);
+    while (young.byteCount + old.byteCount > 2 * shareBytes) {
+      evictOldGeneration();
+    }
+  }
+
+  /** Returns the heap of all that {@link #setMaxBytes} limits. */
+  public long estimateHeapBytes() {
+    return young.byteCount
+        + old.byteCount
+        + endedIdBudget.getUsedBytes()
+        + unusedIdBudget.getUsedBytes();
   }
 
   /**
@@ -128,11 +156,14 @@ public final class RetryCache {
   }
 
   void addBlock(long ownerId, DecodedBlock block) {
-    if (young.requestCount >= generationCapacity) {
+    byte[] records = block.copyRecords();
+    long byteCount = records.length + (long) block.getCount() * LocationTable.BYTES_PER_LOCATION;
+    if (young.requestCount >= generationCapacity || young.byteCount + byteCount > shareBytes) {
       evictOldGeneration();
     }
     long blockLocation = (long) young.blocks.size() << Integer.SIZE;
-    young.blocks.add(new CachedBlock(ownerId, block.copyRecords()));
+    young.blocks.add(new CachedBlock(ownerId, records));
+    young.byteCount += byteCount;
     young.requestCount += block.getCount();
     long sum = 0;
     for (int index = 0; index < block.getCount(); index++) {
@@ -173,6 +204,7 @@ public final class RetryCache {
     final Map<BlockId, Long> lastMisses = new HashMap<>();
     final Set<BlockId> loadedBlocks = new HashSet<>();
     int requestCount;
+    long byteCount;
 
     long preloadUses(long[] hashes, int hashCount) {
       long sum = 0;

@@ -5,6 +5,8 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.ClientOrderId;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,11 @@ final class RisingIds {
   /** Returns the counters that have ever had an unindexed ID. Any thread may call it. */
   CounterFilter getRangeCounters() {
     return rangeCounters;
+  }
+
+  /** Sums a measure of the three tables. The owner may call it while they are lent. */
+  long sumTables(ToLongFunction<FirmIdTable> measure) {
+    return Stream.of(highestIds, lowestUnindexedIds, highestUnindexedIds).mapToLong(measure).sum();
   }
 
   FirmIdTable getHighestIds() {

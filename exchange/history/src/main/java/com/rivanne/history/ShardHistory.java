@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.history.layout.HistoryLayout;
 import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.replication.HeapUsage;
 import com.rivanne.replication.Replica;
 import com.rivanne.storage.Directory;
 import com.rivanne.storage.FileFormat;
@@ -191,6 +192,18 @@ public final class ShardHistory {
 
   public void restoreHashKey(ByteReader state) {
     keys.getIndex().restoreHashKey(state);
+  }
+
+  /** Leaves out the caches that the event loop's {@link RetryCache} counts. */
+  public HeapUsage estimateHeapUsage() {
+    long cacheBytes =
+        log.estimateHeapBytes()
+            + spans.estimateHeapBytes()
+            + duplicates.getRecentResults().estimateHeapBytes();
+    long dayBytes = days.estimateHeapBytes() + recorder.getBusts().estimateHeapBytes();
+    // A snapshot shares these, but its buffer grows by copying.
+    return new HeapUsage(cacheBytes, dayBytes, 0, 3 * dayBytes, dayBytes)
+        .addUsage(keys.estimateHeapUsage());
   }
 
   public HistoryLayout getLayout() {

@@ -82,6 +82,13 @@ final class SpanLog {
     blockLog.close();
   }
 
+  long estimateHeapBytes() {
+    return cachedSpans.stream()
+        .flatMap(span -> span.pages().stream())
+        .mapToLong(page -> page.length)
+        .sum();
+  }
+
   private static boolean isBefore(Span first, Span second) {
     return first.firstBlock() < second.firstBlock();
   }

@@ -127,6 +127,13 @@ final class UnusedIdFilter {
     }
   }
 
+  /** Frees the filter if the budget has shrunk far below its use. */
+  void trimGenerations() {
+    if (budget.isReserveExceeded()) {
+      disable();
+    }
+  }
+
   boolean isEnabled() {
     return current != null;
   }

@@ -358,6 +358,21 @@ public final class VerdictWriter {
     }
   }
 
+  /** Frees the tables that a backlog has enlarged, unless a request is in flight. */
+  public void releaseTables() {
+    if (!screening && getKeyedCount() == appliedCount) {
+      screener = null;
+      latestRequests.releaseAll();
+      inFlightKeys.releaseAll(appliedCount);
+    }
+  }
+
+  /** May be called while another thread screens. */
+  public long estimateHeapBytes() {
+    long boundsBytes = screener == null ? 0 : screener.getBounds().estimateHeapBytes();
+    return latestRequests.estimateHeapBytes() + inFlightKeys.estimateHeapBytes() + boundsBytes;
+  }
+
   private void releaseRequests() {
     long expiredCount =
         Math.min(

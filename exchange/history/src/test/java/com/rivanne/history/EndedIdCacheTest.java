@@ -107,6 +107,21 @@ class EndedIdCacheTest {
   }
 
   @Test
+  void shouldShrinkWithoutNewIdsWhenItsBudgetFalls() {
+    MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE);
+    EndedIdCache cache = createCache(budget);
+    addIds(cache, 10 * IDS_PER_SECOND);
+    assertThat(cache.getByteCount()).isGreaterThan(1_000_000);
+
+    budget.setLimits(1000, 1000);
+    for (int stepCount = 0; stepCount < 100; stepCount++) {
+      cache.trimGenerations();
+    }
+
+    assertThat(budget.getUsedBytes()).isEqualTo(cache.getByteCount()).isLessThanOrEqualTo(1000);
+  }
+
+  @Test
   void shouldTakeItsIdsAndTheirMemoryToAnotherBudget() {
     MemoryBudget first = new MemoryBudget(0);
     MemoryBudget second = new MemoryBudget(0);

@@ -189,6 +189,15 @@ public final class EntryBuilder {
     verdicts.disableScreening();
   }
 
+  /** See {@link VerdictWriter#releaseTables}. */
+  public void releaseTables() {
+    verdicts.releaseTables();
+  }
+
+  public long estimateHeapBytes() {
+    return verdicts.estimateHeapBytes();
+  }
+
   public EntryDraft createDraft() {
     return new EntryDraft(rows);
   }

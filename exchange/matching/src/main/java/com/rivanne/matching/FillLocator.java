@@ -125,6 +125,12 @@ final class FillLocator {
     samples.addAll(ListCodec.readList(reader, Sample::readFrom));
   }
 
+  long estimateHeapBytes() {
+    return samples.isEmpty()
+        ? 0
+        : (long) samples.size() * samples.getLast().fillCounts().length * Long.BYTES;
+  }
+
   private void searchHistory(
       int instrumentId, long fillSequence, Consumer<@Nullable BustedFill> callback) {
     int marketIndex = markets.getMarkets().indexOf(markets.getMarket(instrumentId));

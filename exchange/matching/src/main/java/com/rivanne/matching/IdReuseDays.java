@@ -55,6 +55,10 @@ final class IdReuseDays {
     Arrays.setAll(lastDayByFirm, _ -> reader.readVarInt());
   }
 
+  long estimateHeapBytes() {
+    return (long) lastDayByFirm.length * Integer.BYTES;
+  }
+
   private boolean isTracked(int day) {
     return firstTrackedDay != NOT_TRACKED && day >= firstTrackedDay;
   }

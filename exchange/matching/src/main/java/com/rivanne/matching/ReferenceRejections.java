@@ -45,6 +45,9 @@ public final class ReferenceRejections {
           .thenComparing(key -> key.clientOrderId);
 
   // Append-only, so that an index is a stable cursor. The last element of a key covers the others.
+  // With its request and its key.
+  private static final int BYTES_PER_REJECTION = 400;
+
   private final List<ReferenceRejection> rejections = new ArrayList<>();
   private final Map<Key, ReferenceRejection> rejectionsByKey = new TreeMap<>(KEY_ORDER);
   // Let all other requests skip the lookup.
@@ -175,6 +178,10 @@ public final class ReferenceRejections {
     quotaDay = reader.readVarInt();
     readCounts(reader, dailyCountsByFirm);
     readCounts(reader, dailyCountsByReason);
+  }
+
+  long estimateHeapBytes() {
+    return (long) rejections.size() * BYTES_PER_REJECTION;
   }
 
   /** Only a request that proves its day can use the ID of a rejected one again. */

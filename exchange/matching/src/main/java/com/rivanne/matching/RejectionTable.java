@@ -21,6 +21,8 @@ final class RejectionTable {
   private static final int MAX_COUNT = 16_384;
   private static final Comparator<Key> KEY_ORDER =
       Comparator.comparingInt(Key::firm).thenComparingInt(Key::day).thenComparing(Key::content);
+  // With the text of its key.
+  private static final int BYTES_PER_REQUEST = 250;
 
   private final NavigableMap<Key, Integer> recordedDays = new TreeMap<>(KEY_ORDER);
   private final Int2IntCounterMap countsByFirm = new Int2IntCounterMap(0);
@@ -74,6 +76,10 @@ final class RejectionTable {
           new Key(reader.readVarInt(), reader.readVarInt(), reader.readString()),
           reader.readVarInt());
     }
+  }
+
+  long estimateHeapBytes() {
+    return (long) recordedDays.size() * BYTES_PER_REQUEST;
   }
 
   private void addKey(Key key, int recordedDay) {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * It is replicated, so any leader knows which sessions to watch. Owned by the shard's event loop.
  */
 public final class SessionTable {
+  // With its entries in both maps.
+  private static final int BYTES_PER_OWNER = 160;
+
   private final Long2ObjectHashMap<Owner> ownersById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<List<Owner>> ownersBySession = new Long2ObjectHashMap<>();
   private Consumer<Owner> changeListener = _ -> {};
@@ -155,6 +158,10 @@ public final class SessionTable {
       removeOwner(ownerId);
       addOwner(new Owner(ownerId, reader.readLong(), reader.readVarLong(), owner.remainingMs));
     }
+  }
+
+  long estimateHeapBytes() {
+    return (long) ownersById.size() * BYTES_PER_OWNER;
   }
 
   private Consumer<ByteWriter> captureOwners(BiConsumer<Owner, ByteWriter> fieldEncoder) {

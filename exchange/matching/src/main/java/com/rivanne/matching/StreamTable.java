@@ -118,6 +118,10 @@ final class StreamTable {
     }
   }
 
+  long estimateHeapBytes() {
+    return (words.length + evictionRing.capacity() + 2L * slotsByHash.capacity()) * Long.BYTES;
+  }
+
   private long getSelectedSequence() {
     return selectedSlot == NO_SLOT ? 0 : words[selectedSlot * SLOT_WORDS + STATE] & ~IDLE_FLAG;
   }

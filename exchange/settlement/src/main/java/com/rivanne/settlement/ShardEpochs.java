@@ -275,6 +275,14 @@ public final class ShardEpochs {
     return epochs;
   }
 
+  /** Returns the heap of the unsettled fills. */
+  public long estimateHeapBytes() {
+    return (openFills.length
+            + unsettledDeltas.values().stream().mapToLong(delta -> delta.fills().length).sum()
+            + spareBuffers.stream().mapToLong(buffer -> buffer.length).sum())
+        * Long.BYTES;
+  }
+
   private void growOpenFills() {
     openFills = Arrays.copyOf(openFills, FillWords.WORD_COUNT * (2 * openFillCount + 1));
   }

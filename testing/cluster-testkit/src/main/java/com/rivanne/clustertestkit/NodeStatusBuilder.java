@@ -39,6 +39,7 @@ public final class NodeStatusBuilder {
         /* frozenShards= */ List.of(),
         /* spaceLow= */ false,
         /* nearHeapLimit= */ false,
+        /* estimatedHeapBytes= */ 0,
         downloadExceedsSpace,
         /* slow= */ false);
   }

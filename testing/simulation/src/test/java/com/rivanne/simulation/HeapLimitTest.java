@@ -122,6 +122,24 @@ class HeapLimitTest {
   }
 
   @Test
+  void shouldRefuseOrdersWhileHeapThatNoEstimateCountsIsLive() {
+    assertThat(submitOrder(firstFirm, "earlier")).isEqualTo(Reason.NONE);
+    SimulatedNode node = getLeader();
+
+    node.getHost().setLiveHeapBytes(MAX_HEAP_BYTES * 9 / 10);
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.DISK_FULL);
+    assertThat(submitOrder(firstFirm, "earlier")).as("a retry").isEqualTo(Reason.NONE);
+    assertThat(scenario.collectStatus().describeAllProblems())
+        .anyMatch(line -> line.startsWith(node.getName() + " has too little heap"))
+        .noneMatch(line -> line.contains("disk"));
+    node.getHost().setLiveHeapBytes(MAX_HEAP_BYTES / 2);
+    scenario.runFor(Duration.ofSeconds(2));
+    assertThat(submitOrder(firstFirm, "refused")).isEqualTo(Reason.NONE);
+  }
+
+  @Test
   void shouldRefuseCheckpointsThatExceedTheHeap() {
     List<Checkpoint> answers = new ArrayList<>();
     SessionListener listener =

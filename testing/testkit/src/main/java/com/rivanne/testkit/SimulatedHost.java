@@ -34,6 +34,7 @@ public final class SimulatedHost implements Host {
   private final int nodeId;
   private final RandomGenerator random;
   private final long processId;
+  private long liveHeapBytes;
   private long maxHeapBytes = Long.MAX_VALUE;
   private final List<SimulatedEventLoop> loops = new ArrayList<>();
   private final Map<Endpoint.Service, Listener> serviceListeners = new HashMap<>();
@@ -97,6 +98,16 @@ public final class SimulatedHost implements Host {
   @Override
   public long getMaxHeapBytes() {
     return maxHeapBytes;
+  }
+
+  @Override
+  public boolean exceedsLiveHeap(long limitBytes) {
+    return liveHeapBytes > limitBytes;
+  }
+
+  /** Sets what the JVM would measure, which is 0 at first. */
+  public void setLiveHeapBytes(long liveHeapBytes) {
+    this.liveHeapBytes = liveHeapBytes;
   }
 
   public void setMaxHeapBytes(long maxHeapBytes) {

@@ -41,6 +41,7 @@ public final class NettyHost implements Host, AutoCloseable {
   private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
   private final Executor foregroundPool;
   private final Executor backgroundPool;
+  private final LiveHeapMonitor heapMonitor;
   private final InetSocketAddress nodeAddress;
   private final @Nullable InetSocketAddress clientAddress;
   private volatile NodeCredential credential;
@@ -70,6 +71,9 @@ public final class NettyHost implements Host, AutoCloseable {
     int poolThreadCount = Math.max(MIN_POOL_THREAD_COUNT, 2 * settings.eventLoopCount());
     foregroundPool = createPool("foreground", poolThreadCount);
     backgroundPool = createPool("background", poolThreadCount);
+    heapMonitor =
+        new LiveHeapMonitor(
+            createWorker("heap-monitor", WorkerKind.DEDICATED), new LiveHeapMonitor.JvmHeap());
     listenerThread = createIoThreads("listener", 1);
     handshakeThreads = createIoThreads("handshake", Math.max(1, settings.eventLoopCount() / 2));
     try {
@@ -143,6 +147,11 @@ public final class NettyHost implements Host, AutoCloseable {
   @Override
   public long getMaxHeapBytes() {
     return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public boolean exceedsLiveHeap(long limitBytes) {
+    return heapMonitor.exceedsLimit(limitBytes);
   }
 
   @Override

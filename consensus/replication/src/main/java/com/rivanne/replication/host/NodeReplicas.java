@@ -1,15 +1,20 @@
 package com.rivanne.replication.host;
 
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.replication.HeapUsage;
 import com.rivanne.replication.leadership.LeadershipFlags;
 import com.rivanne.transport.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The replicas of one node, whichever event loops own them. Thread-safe. */
 public final class NodeReplicas {
+  // Measured: the classes, configuration, connections and write buffers of a process.
+  private static final long PROCESS_BYTES = 18L << 20;
+
   private final Map<Integer, HostedReplica> replicaByGroupId = new ConcurrentSkipListMap<>();
   private final Map<Integer, ReplicaHost> hostByLoopIndex = new ConcurrentSkipListMap<>();
   private final ReplicaProvisioner provisioner;
@@ -58,11 +63,37 @@ public final class NodeReplicas {
     leadershipFlags.avoidLeadership();
   }
 
+  /** Estimates the live heap of a matching node while no snapshot or backup runs. */
+  public long estimateHeapBytes() {
+    return PROCESS_BYTES
+        + listHeapUsages().stream().mapToLong(HeapUsage::getAllocatedBytes).sum()
+        + hostByLoopIndex.values().stream().mapToLong(ReplicaHost::getSharedCacheBytes).sum();
+  }
+
   HeapBudget computeHeapBudget(Host host) {
     return HeapBudget.sumUsages(
         host.getMaxHeapBytes(),
-        replicaByGroupId.values().stream().map(HostedReplica::getHeapUsage).toList(),
+        listHeapUsages(),
         hostByLoopIndex.size() * SnapshotScheduler.MAX_CONCURRENT_SAVES);
+  }
+
+  /**
+   * Returns false on a node whose state machines report no usage, since no refusal limits those.
+   */
+  boolean isLiveHeapExceeded(Host host, HeapBudget budget) {
+    long snapshotBytes =
+        replicaByGroupId.values().stream()
+            .mapToLong(replica -> replica.getHeapUsage().snapshotBytes())
+            .max()
+            .orElse(0);
+    return budget.stateBytes() > 0 && host.exceedsLiveHeap(budget.getMaxLiveBytes(snapshotBytes));
+  }
+
+  private List<HeapUsage> listHeapUsages() {
+    return Stream.concat(
+            replicaByGroupId.values().stream().map(HostedReplica::getHeapUsage),
+            hostByLoopIndex.values().stream().map(host -> HeapUsage.forCache(host.getLogBytes())))
+        .toList();
   }
 
   LeadershipFlags getLeadershipFlags() {

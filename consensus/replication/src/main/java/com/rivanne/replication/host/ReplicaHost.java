@@ -49,6 +49,8 @@ public final class ReplicaHost {
   private final SnapshotScheduler snapshots;
   private List<HostedReplica> markedReplicas = new ArrayList<>();
   private List<HostedReplica> flushingReplicas = new ArrayList<>();
+  private volatile long logBytes;
+  private volatile long sharedCacheBytes;
   private long tickCount;
   private long checkedTickCount;
   private int hostNodesRevision = -1;
@@ -159,6 +161,16 @@ public final class ReplicaHost {
     return context.loopIndex();
   }
 
+  /** Returns the heap of the logs of this loop's replicas at the last health check. Thread-safe. */
+  long getLogBytes() {
+    return logBytes;
+  }
+
+  /** As {@link #getLogBytes}, for the caches that the state machines share. */
+  long getSharedCacheBytes() {
+    return sharedCacheBytes;
+  }
+
   private void startReplica(StoredReplica stored) {
     var replica = new HostedReplica(context, stored, this::markReplica);
     replica.getRaft().setHostNodeIds(getHostNodeIds());
@@ -234,15 +246,7 @@ public final class ReplicaHost {
       delayMonitor.checkDelays((tickCount - checkedTickCount) * TICK_NS);
       checkedTickCount = tickCount;
       nodeReplicas.getUploadPacer().sampleLogs(delayMonitor.getCheckTimeNs());
-      HeapBudget budget = nodeReplicas.computeHeapBudget(context.host());
-      context.disk().setMemoryLow(budget.isExceeded());
-      context.disk().setStateNearHeapLimit(budget.isStateNearLimit());
-      context
-          .network()
-          .announceDiskCondition(context.disk().getCondition(), budget.isStateNearLimit());
-      if (budget.needsCompaction()) {
-        compactStates();
-      }
+      HeapBudget budget = checkHeap();
       long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
       for (HostedReplica replica : replicas) {
         replica.getRaft().setHostNodeIds(getHostNodeIds());
@@ -252,6 +256,26 @@ public final class ReplicaHost {
       replicas.stream().filter(HostedReplica::isRemovable).toList().forEach(this::deleteReplica);
       snapshots.startDueWork();
     }
+  }
+
+  private HeapBudget checkHeap() {
+    logBytes = replicas.stream().mapToLong(replica -> replica.getRaft().estimateLogBytes()).sum();
+    HeapBudget budget = nodeReplicas.computeHeapBudget(context.host());
+    boolean liveHeapExceeded = nodeReplicas.isLiveHeapExceeded(context.host(), budget);
+    int loopCount = context.host().getEventLoops().size();
+    sharedCacheBytes =
+        context
+            .factory()
+            .limitSharedCaches(budget.getMaxSharedCacheBytes(liveHeapExceeded) / loopCount);
+    context.disk().setMemoryLow(budget.isExceeded() || liveHeapExceeded);
+    context.disk().setStateNearHeapLimit(budget.isStateNearLimit());
+    context
+        .network()
+        .announceDiskCondition(context.disk().getCondition(), budget.isStateNearLimit());
+    if (budget.needsCompaction() || liveHeapExceeded) {
+      compactStates();
+    }
+    return budget;
   }
 
   private void compactStates() {

@@ -19,10 +19,10 @@ import java.util.function.ToLongFunction;
  * <p>Replicas take snapshots in turn, when they pin the oldest segment of the node's write-ahead
  * log or have the longest log on an event loop whose logs exceed 64 MiB together (16 MiB if the
  * snapshot is 20 s old, and 256 KiB for the loop's first snapshot, which warms that code up). That
- * bounds the replay after a restart. A follower that has fallen behind the leader's log downloads a
- * fresh snapshot of a peer: its live state and only the missing ends of those files. So does the
- * follower with the largest backlog on a loop that is over 32 MiB behind, because copying is
- * cheaper than replay.
+ * bounds the replay after a restart, and the logs in memory: a small heap lowers the bound. A
+ * follower that has fallen behind the leader's log downloads a fresh snapshot of a peer: its live
+ * state and only the missing ends of those files. So does the follower with the largest backlog on
+ * a loop that is over 32 MiB behind, because copying is cheaper than replay.
  */
 public final class SnapshotScheduler {
   // The first capture of a process links its code, which holds the loop for about 20 ms. So it
@@ -34,6 +34,8 @@ public final class SnapshotScheduler {
 
   private static final int MAX_CONCURRENT_DOWNLOADS = 4;
   private static final long OLD_SNAPSHOT_AGE_NS = TimeUnit.SECONDS.toNanos(20);
+  // The logs in memory reach back two snapshots, so they take up to twice this share of the heap.
+  private static final int LOG_HEAP_DIVISOR = 12;
   private static final int LOW_RATE_DIVISOR = 4;
   private static final int MAX_REPLAY_DIVISOR = 2;
   private static final long MIN_SKIPPED_BYTES = 4 * ApplyScheduler.BATCH_BYTES;
@@ -50,7 +52,9 @@ public final class SnapshotScheduler {
   SnapshotScheduler(WriteAheadLog log, LoopContext context, List<HostedReplica> replicas) {
     this.log = log;
     this.disk = context.disk();
-    this.snapshotLogBytes = context.config().snapshotLogBytes();
+    long loopHeapBytes = context.host().getMaxHeapBytes() / context.host().getEventLoops().size();
+    this.snapshotLogBytes =
+        Math.min(context.config().snapshotLogBytes(), loopHeapBytes / LOG_HEAP_DIVISOR);
     this.replicas = replicas;
     reclaimer = new SpaceReclaimer(context, replicas);
   }

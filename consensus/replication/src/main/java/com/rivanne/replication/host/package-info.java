@@ -22,10 +22,12 @@
  *   <tr><td>Books take over an eighth of it, and with filters and caches seven eighths, or all but
  *       2 GiB if that is more<td>The same
  *   <tr><td>Filters take half of it, or all but 4 GiB if that is more<td>The same
+ *   <tr><td>After a full collection, the live heap leaves less than a fifth of it (at most 2 GiB),
+ *       or than the largest snapshot needs (at most a third)<td>The same
  * </table>
  *
  * <p>A node refuses to start with less than 9 MiB of heap for each of its shards, or if its caches
- * and the books of its snapshots would take over seven eighths of it. Its message names the option
- * that sets the heap.
+ * and the books and filters of its snapshots would take over seven eighths of it. Its message names
+ * the option that sets the heap.
  */
 package com.rivanne.replication.host;

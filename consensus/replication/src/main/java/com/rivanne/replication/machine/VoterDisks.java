@@ -76,7 +76,7 @@ public final class VoterDisks {
 
   private boolean isWritable(int nodeId) {
     DiskCondition condition = findCondition(nodeId);
-    return condition == DiskCondition.HEALTHY || condition == DiskCondition.MEMORY_LOW;
+    return condition != null && condition.isDiskHealthy();
   }
 
   private @Nullable DiskCondition findCondition(int nodeId) {

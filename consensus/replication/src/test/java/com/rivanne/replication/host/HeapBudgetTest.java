@@ -61,6 +61,25 @@ class HeapBudgetTest {
     assertThat(computeBudget(usage.withHeldBackups(400)).isStateNearLimit()).isTrue();
   }
 
+  @Test
+  void shouldGiveSharedCachesOnlyWhatTheOtherUsesLeave() {
+    HeapBudget empty = new HeapBudget(MAX_HEAP_BYTES, 0, 0, 0, 0);
+
+    assertThat(empty.getMaxSharedCacheBytes(false)).isEqualTo(360);
+    assertThat(new HeapBudget(MAX_HEAP_BYTES, 100, 200, 300, 0).getMaxSharedCacheBytes(false))
+        .isEqualTo(60);
+    assertThat(empty.getMaxSharedCacheBytes(true)).isEqualTo(MAX_HEAP_BYTES / 32);
+  }
+
+  @Test
+  void shouldLeaveLiveHeapForTheCollectorAndALargeSnapshot() {
+    HeapBudget budget = new HeapBudget(MAX_HEAP_BYTES, 0, 0, 0, 0);
+
+    assertThat(budget.getMaxLiveBytes(0)).isEqualTo(720);
+    assertThat(budget.getMaxLiveBytes(250)).isEqualTo(650);
+    assertThat(budget.getMaxLiveBytes(MAX_HEAP_BYTES)).isEqualTo(600);
+  }
+
   private static HeapBudget computeBudget(HeapUsage usage) {
     return HeapBudget.sumUsages(MAX_HEAP_BYTES, List.of(usage), 2);
   }

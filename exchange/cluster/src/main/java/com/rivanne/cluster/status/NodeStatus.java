@@ -19,6 +19,7 @@ import java.util.List;
  * @param frozenShards the shards whose time is far ahead of the clocks
  * @param spaceLow whether its disk is below the reserve, also if it has no replica
  * @param nearHeapLimit whether its shards refuse dominant firms
+ * @param estimatedHeapBytes a matching node's estimate of its live heap
  * @param downloadExceedsSpace whether a snapshot download waits for free disk space
  * @param slow whether its delay is far above its peers', so that it leads only if no other can
  */
@@ -37,6 +38,7 @@ public record NodeStatus(
     List<Integer> frozenShards,
     boolean spaceLow,
     boolean nearHeapLimit,
+    long estimatedHeapBytes,
     boolean downloadExceedsSpace,
     boolean slow) {
 
@@ -56,6 +58,7 @@ public record NodeStatus(
         ListCodec.readList(reader, ByteReader::readVarInt),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readVarLong(),
         reader.readBoolean(),
         reader.readBoolean());
   }
@@ -75,6 +78,7 @@ public record NodeStatus(
     ListCodec.writeList(writer, frozenShards, (shard, target) -> target.writeVarInt(shard));
     writer.writeBoolean(spaceLow);
     writer.writeBoolean(nearHeapLimit);
+    writer.writeVarLong(estimatedHeapBytes);
     writer.writeBoolean(downloadExceedsSpace);
     writer.writeBoolean(slow);
   }

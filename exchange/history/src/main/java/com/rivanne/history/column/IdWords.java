@@ -131,6 +131,10 @@ public final class IdWords {
     return createWord(textOffset, length);
   }
 
+  public long estimateHeapBytes() {
+    return (long) texts.length * Long.BYTES;
+  }
+
   private int reserveText() {
     if (wordCount == texts.length) {
       texts = Arrays.copyOf(texts, 2 * wordCount);

@@ -163,6 +163,11 @@ public final class RecentTable {
     return entries;
   }
 
+  public long estimateHeapBytes() {
+    return ((long) buckets.length + entries.getCapacity()) * Long.BYTES
+        + (long) nextLinks.length * Integer.BYTES;
+  }
+
   private static int getKind(long hash) {
     return KeyHasher.isRequestHash(hash) ? REQUEST_KIND : ORDER_KIND;
   }

@@ -51,4 +51,8 @@ public final class ClosingPriceLog {
       closesByDay.put(reader.readVarInt(), reader.readByteArray());
     }
   }
+
+  public long estimateHeapBytes() {
+    return closesByDay.values().stream().mapToLong(closes -> closes.length).sum();
+  }
 }

@@ -218,6 +218,10 @@ public final class StreamAliases {
     }
   }
 
+  public long estimateHeapBytes() {
+    return ((long) words.length + sessions.length + texts.length) * Long.BYTES;
+  }
+
   /** Makes {@code id} the base of the alias's text IDs, unless it is a number. */
   private void offerText(int alias, ClientOrderId id) {
     if (!id.isNumber()) {

@@ -100,6 +100,10 @@ final class AdmissionWindow implements StreamHolder {
     getChannel().getResults().addUnloggedResult(takeRecord(index), reason, orderId, tradingDay);
   }
 
+  void releasePooledQueues() {
+    pooledQueues.clear();
+  }
+
   /** Returns the positions from that of {@code index} on. The caller removes the first. */
   private PositionQueue takeRecord(int index) {
     PositionQueue positions = routeLoggedRecords(index);

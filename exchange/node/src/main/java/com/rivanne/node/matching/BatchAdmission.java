@@ -155,6 +155,12 @@ final class BatchAdmission {
     }
   }
 
+  /** Frees the tables and queues that a backlog has left. */
+  void releaseBuffers() {
+    builder.releaseTables();
+    window.releasePooledQueues();
+  }
+
   private boolean canFill(int targetBytes) {
     return !paused && builder.getLength() < targetBytes && decodeCredit > 0;
   }

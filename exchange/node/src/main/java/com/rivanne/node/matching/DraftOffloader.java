@@ -208,6 +208,10 @@ final class DraftOffloader {
     return true;
   }
 
+  void releaseSpareDrafts() {
+    spareDrafts.clear();
+  }
+
   void stop() {
     stopped = true;
   }

@@ -122,12 +122,18 @@ public final class MatchingRole implements StateMachineFactory {
     ShardHistory history =
         ShardHistory.restore(
             replica, executor, context.retryCache(), retainedFiles, historyConfig, state);
-    heapGuard.reserveHeap(replica.getGroupId(), state);
+    heapGuard.reserveHeap(replica.getGroupId(), history, state);
     return new ShardStateMachine(
         context,
         executor,
         replica,
         new ShardState(history, state, hashSeed, context.recordWindow()));
+  }
+
+  @Override
+  public long limitSharedCaches(long maxBytes) {
+    context.retryCache().setMaxBytes(maxBytes);
+    return context.retryCache().estimateHeapBytes();
   }
 
   @Override

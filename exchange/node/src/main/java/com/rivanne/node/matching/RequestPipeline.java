@@ -36,6 +36,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private static final int MAX_ENTRIES_PER_TURN = 4;
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long SPACE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long COMMIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
@@ -121,6 +122,22 @@ final class RequestPipeline implements BatchAdmission.Listener {
   /** Call periodically. Notices a full disk and the end of a slow majority, which have no event. */
   void pollReplica() {
     scheduleDueEntry();
+  }
+
+  /** Call periodically. Tables shrink only as entries are applied, which an idle leader lacks. */
+  void releaseIdleBuffers() {
+    if (getAdmittedCount() == 0
+        && !drafts.hasDraft()
+        && loop.getTimeNs() - progressTimeNs > IDLE_TIMEOUT_NS) {
+      drafts.releaseSpareDrafts();
+      admission.releaseBuffers();
+    }
+  }
+
+  /** Returns the heap of the queued requests, and of the tables of those in flight. */
+  long estimateHeapBytes() {
+    // A queue's buffer grows by doubling.
+    return 2L * admission.getQueuedByteCount() + openEntry.estimateHeapBytes();
   }
 
   /** Returns a condition that holds once every request admitted so far is answered. */

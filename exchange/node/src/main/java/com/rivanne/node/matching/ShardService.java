@@ -114,6 +114,7 @@ final class ShardService {
     saturation.startSample(loop.getTimeNs());
     for (ShardLeader leader : leaders) {
       leader.checkTime();
+      leader.getPipeline().releaseIdleBuffers();
       loads.add(leader.getPipeline().takeLoad());
       saturation.addApplyTime(leader.getShard(), loads.getLast().applyNs());
     }

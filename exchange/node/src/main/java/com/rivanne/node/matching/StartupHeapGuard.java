@@ -4,6 +4,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.SnapshotHeap;
 import com.rivanne.transport.Host;
 import java.util.Collection;
@@ -44,11 +45,12 @@ public final class StartupHeapGuard {
    * @param snapshot what the shard's history has left of its snapshot, if it has one
    * @throws IllegalStateException if the caches and the restored states exceed the heap
    */
-  synchronized void reserveHeap(int shard, @Nullable ByteReader snapshot) {
+  synchronized void reserveHeap(int shard, ShardHistory history, @Nullable ByteReader snapshot) {
     if (!unrestoredShards.remove(shard) || snapshot == null) {
       return;
     }
-    neededBytes += SnapshotHeap.estimateRestoredBytes(snapshot);
+    neededBytes +=
+        history.estimateHeapUsage().filterBytes() + SnapshotHeap.estimateRestoredBytes(snapshot);
     // The collector needs an eighth of the heap.
     long neededHeapBytes = neededBytes + Math.min(neededBytes / 7, MAX_COLLECTOR_BYTES);
     long maxHeapBytes = host.getMaxHeapBytes();

@@ -163,6 +163,7 @@ public final class StatusService {
               List.copyOf(frozenShards),
               spaceLow,
               nearHeapLimit,
+              hosted == null ? 0 : hosted.estimateHeapBytes(),
               downloadExceedsSpace,
               slow)
           .writeTo(connection.beginFrame());

@@ -76,8 +76,8 @@ final class Diagnosis {
             .noneMatch(group -> group.disk() == DiskCondition.MEMORY_LOW)) {
       problems.add(
           report.node().name()
-              + " is near its heap limit, so its shards refuse the new day orders of a dominant firm"
-              + " as disk_full; cancel orders, or restart it with a larger heap");
+              + " is near its heap limit, so its shards answer the new day orders of a dominant firm"
+              + " with busy; cancel orders, or restart it with a larger heap");
     }
   }
 
@@ -126,7 +126,7 @@ final class Diagnosis {
     if (conditions.contains(DiskCondition.MEMORY_LOW)) {
       problems.add(
           name
-              + " has too little heap for more client order IDs or resting orders, so its shards refuse new orders as disk_full; archive a closed day, cancel orders, or restart it with a larger heap");
+              + " has too little heap, so its shards answer new orders with busy; archive a closed day, cancel orders, or restart it with a larger heap");
     }
     if (conditions.contains(DiskCondition.STALLED)) {
       problems.add(name + " has a stalled disk; it resumes when its reads and writes complete");

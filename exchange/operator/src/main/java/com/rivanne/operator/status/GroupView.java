@@ -82,8 +82,7 @@ public record GroupView(
   /** Returns whether every quorum needs a replica that is low on disk space. */
   boolean isSpaceLow() {
     return !findMembers(status -> status.disk() == DiskCondition.SPACE_LOW).isEmpty()
-        && 2 * findMembers(status -> status.disk() == DiskCondition.HEALTHY).size()
-            <= members.size();
+        && 2 * findMembers(status -> status.disk().isDiskHealthy()).size() <= members.size();
   }
 
   /**

@@ -88,10 +88,26 @@ final class NodeMetrics {
             Labels.EMPTY,
             status.slow());
       }
+      if (node.role() == Role.MATCHING) {
+        addHeap(metrics, status);
+      }
       addHops(metrics, node.role(), status.activity());
       addLoops(metrics, status.activity().getLoops());
     }
     return metrics.toResponse(JvmRegistry.INSTANCE.scrape());
+  }
+
+  private static void addHeap(MetricSet metrics, NodeStatus status) {
+    metrics.addFlag(
+        "heap_full",
+        "Whether the node's shards refuse new orders for lack of heap.",
+        Labels.EMPTY,
+        status.groups().stream().anyMatch(replica -> replica.disk() == DiskCondition.MEMORY_LOW));
+    metrics.addGauge(
+        "heap_estimated_bytes",
+        "The node's estimate of its live heap.",
+        Labels.EMPTY,
+        status.estimatedHeapBytes());
   }
 
   private static void addExpiry(MetricSet metrics, String name, X509Certificate certificate) {
@@ -117,7 +133,7 @@ final class NodeMetrics {
         "replica_disk_healthy",
         "0 if the disk is nearly full, stalled or corrupt.",
         group,
-        replica.disk() == DiskCondition.HEALTHY);
+        replica.disk().isDiskHealthy());
     metrics.addGauge(
         "replica_term", "The Raft term, which rises with each election.", group, replica.term());
     metrics.addGauge(
