@@ -14,6 +14,16 @@ public enum ScheduleAction {
   /** No session runs, and none has reached its close. Running auctions wait for a later step. */
   SUSPEND;
 
+  /** Returns the name of the phase that the step prescribes. */
+  public String getPhaseLabel() {
+    return switch (this) {
+      case START_OPENING_AUCTION -> "opening_auction";
+      case START_TRADING -> "trading";
+      case START_CLOSING_AUCTION -> "closing_auction";
+      case CLOSE, SUSPEND -> "closed";
+    };
+  }
+
   public boolean closesInstruments() {
     return this == CLOSE || this == SUSPEND;
   }

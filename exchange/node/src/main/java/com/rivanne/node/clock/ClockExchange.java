@@ -1,5 +1,6 @@
 package com.rivanne.node.clock;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.Links;
 import com.rivanne.cluster.NodeConfig;
@@ -8,6 +9,7 @@ import com.rivanne.cluster.ServiceId;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
+import com.rivanne.node.clock.ClusterClock.GroupSamples;
 import com.rivanne.node.clock.ClusterClock.Sample;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
@@ -15,6 +17,7 @@ import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.ReconnectingLink;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +102,7 @@ public final class ClockExchange {
         peer -> peer.link.close());
     peers.values().forEach(Peer::requestTime);
     updateClock();
+    updateGroupSamples();
     long errorUs = loop.getWallTimeUs() - clock.getTimeUs(loop);
     boolean wrong = Math.abs(errorUs) >= MIN_LOGGED_ERROR_US;
     if (wrong && !wallClockWrong) {
@@ -113,6 +117,31 @@ public final class ClockExchange {
     clock.setSamples(
         peers.values().stream().map(peer -> peer.sample).filter(Objects::nonNull).toList(),
         peers.size());
+  }
+
+  private void updateGroupSamples() {
+    Map<Integer, Sample> samplesByNodeId = new HashMap<>();
+    peers.forEach(
+        (endpoint, peer) -> {
+          if (peer.sample != null) {
+            samplesByNodeId.put(endpoint.nodeId(), peer.sample);
+          }
+        });
+    ClusterConfig config = cluster.getConfig();
+    clock.setGroupSamples(
+        config.listGroupIds().stream()
+            .map(config::getReplicaNodeIds)
+            .distinct()
+            .map(
+                nodeIds ->
+                    new GroupSamples(
+                        nodeIds.stream()
+                            .map(samplesByNodeId::get)
+                            .filter(Objects::nonNull)
+                            .toList(),
+                        nodeIds.contains(nodeId),
+                        nodeIds.size()))
+            .toList());
   }
 
   private final class Peer implements ConnectionHandler {

@@ -23,6 +23,7 @@ public final class ClusterClock {
   private volatile Estimate estimate;
   // As estimate, of the peers' filtered times.
   private volatile Estimate filteredEstimate;
+  private volatile List<GroupSamples> groups = List.of();
 
   /**
    * A peer's wall time, this node's monotonic time at its receipt, and the jump that the peer's
@@ -41,6 +42,9 @@ public final class ClusterClock {
       return wallTimeUs - TimeUnit.NANOSECONDS.toMicros(receiptTimeNs);
     }
   }
+
+  /** The samples of those replicas of a Raft group that have ever answered. */
+  record GroupSamples(List<Sample> samples, boolean includesThisNode, int replicaCount) {}
 
   /** The bounds are offsets from the monotonic time, and mean nothing without {@code samples}. */
   private record Estimate(
@@ -87,14 +91,43 @@ public final class ClusterClock {
   /** Returns whether the clocks of a majority of all nodes show about {@code timeUs} now. */
   public boolean isConfirmed(long timeUs, EventLoop loop) {
     Estimate current = estimate;
+    return 2 * countAgreeingClocks(current.samples(), true, timeUs, loop) > current.peerCount() + 1;
+  }
+
+  /**
+   * As {@link #isConfirmed}, but also true if most clocks that answer show that time, and among
+   * them a majority of every Raft group. So the loss of nodes that all groups tolerate is no
+   * obstacle.
+   */
+  public boolean isConfirmedByGroups(long timeUs, EventLoop loop) {
+    if (isConfirmed(timeUs, loop)) {
+      return true;
+    }
+    List<Sample> samples = estimate.samples();
+    long nowNs = monotonicClock.getTimeNs();
+    long answeringCount = 1 + samples.stream().filter(sample -> isRecent(sample, nowNs)).count();
+    List<GroupSamples> currentGroups = groups;
+    return 2 * countAgreeingClocks(samples, true, timeUs, loop) > answeringCount
+        && !currentGroups.isEmpty()
+        && currentGroups.stream()
+            .allMatch(
+                group ->
+                    2 * countAgreeingClocks(group.samples(), group.includesThisNode(), timeUs, loop)
+                        > group.replicaCount());
+  }
+
+  void setGroupSamples(List<GroupSamples> value) {
+    groups = value;
+  }
+
+  private long countAgreeingClocks(
+      List<Sample> samples, boolean includesThisNode, long timeUs, EventLoop loop) {
     long nowNs = monotonicClock.getTimeNs();
     long offsetUs = getOffsetUs(timeUs);
-    long agreeingCount =
-        current.samples().stream()
+    return samples.stream()
             .filter(sample -> isRecent(sample, nowNs) && isClose(sample.getOffsetUs(), offsetUs))
-            .count();
-    return 2 * (agreeingCount + (isClose(loop.getWallTimeUs(), timeUs) ? 1 : 0))
-        > current.peerCount() + 1;
+            .count()
+        + (includesThisNode && isClose(loop.getWallTimeUs(), timeUs) ? 1 : 0);
   }
 
   /** Replaces the samples with the latest one of each peer that has ever answered. */

@@ -68,6 +68,11 @@ public final class LedgerRole implements StateMachineFactory {
     return netsService.getSettledEpoch();
   }
 
+  /** Returns which step of the schedule is late and why, if this replica leads, or else null. */
+  public @Nullable String describeLateStep() {
+    return netsService.describeLateStep();
+  }
+
   @Override
   public GroupPolicy getGroupPolicy() {
     return GROUP_POLICY;

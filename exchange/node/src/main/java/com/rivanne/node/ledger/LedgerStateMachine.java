@@ -77,6 +77,10 @@ final class LedgerStateMachine implements StateMachine {
     return credentials;
   }
 
+  @Nullable String describeLateStep() {
+    return leader == null ? null : leader.getScheduleRunner().describeLateStep();
+  }
+
   boolean isNodeSlow() {
     return replica.isNodeSlow();
   }

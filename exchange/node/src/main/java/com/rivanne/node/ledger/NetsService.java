@@ -45,6 +45,10 @@ final class NetsService implements Acceptor {
     return stateMachine == null ? 0 : stateMachine.getSettledEpoch();
   }
 
+  @Nullable String describeLateStep() {
+    return stateMachine == null ? null : stateMachine.describeLateStep();
+  }
+
   void startServing(LedgerStateMachine started) {
     stateMachine = started;
   }

@@ -1,5 +1,6 @@
 package com.rivanne.node.ledger;
 
+import com.rivanne.cluster.GroupNames;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.recovery.ClientAccess;
@@ -13,15 +14,17 @@ import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.LedgerEntry;
+import com.rivanne.settlement.ShardEpochs;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ScheduleRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScheduleRunner.class);
+  // Longer than an election, a day close and the wait of an uncross after an outage.
+  private static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final LedgerContext context;
   private final Replica replica;
@@ -48,6 +53,10 @@ final class ScheduleRunner {
   private @Nullable ScheduleState currentState;
   private boolean hasDueDayClose;
   private ScheduleChange unresolvedChoice = ScheduleChange.NONE;
+  // What has kept the schedule waiting at the latest check, since when, and when that is a problem.
+  private @Nullable String delay;
+  private long delayStartNs;
+  private long delayDeadlineNs;
 
   /** {@code isRecovering} tells whether the closure of a forced recovery is yet to be applied. */
   ScheduleRunner(
@@ -91,6 +100,11 @@ final class ScheduleRunner {
     return !hasDueDayClose && isEveryShardCurrent();
   }
 
+  /** Returns which step is late and why, or null. */
+  @Nullable String describeLateStep() {
+    return context.loop().getTimeNs() - delayDeadlineNs >= 0 ? delay : null;
+  }
+
   /** Call once in each epoch. */
   void proposeDueEntry() {
     currentState = null;
@@ -102,52 +116,99 @@ final class ScheduleRunner {
     if (venue.stage() != Stage.OPEN
         && (adoptLaterStep(state)
             || venue.stage() == Stage.CLOSED
-            || !matchAllShards(status -> status.venue().hasReachedStageOf(venue)))) {
-      return;
-    }
-    if (state.choice().revision() == 0) {
+            || !listShards(status -> !status.venue().hasReachedStageOf(venue)).isEmpty())) {
+      delay = null;
+    } else if (state.choice().revision() == 0) {
       currentState = state;
-      return;
-    }
-    ClusterClock clock = context.clock().get();
-    long timeUs = clock.getStampTimeUs(context.loop());
-    if (clock.isConfirmed(timeUs, context.loop())) {
+    } else {
       try {
-        proposeDueEntry(state, TimeUnit.MICROSECONDS.toMillis(timeUs));
+        followClock(state);
       } catch (DateTimeException exception) {
         if (!unresolvedChoice.equals(state.choice())) {
           LOGGER.error(
               "The schedule waits, because this node cannot resolve its time zone", exception);
         }
         unresolvedChoice = state.choice();
+        recordDelay(
+            "the schedule waits, because the ledger's leader cannot resolve its time zone", 0);
       }
     }
   }
 
-  private void proposeDueEntry(ScheduleState state, long timeMs) {
+  private void followClock(ScheduleState state) {
+    ClusterClock clock = context.clock().get();
+    long timeUs = clock.getStampTimeUs(context.loop());
+    long timeMs = TimeUnit.MICROSECONDS.toMillis(timeUs);
     TradingCalendar calendar = ledger.getCalendarWithPendingClose();
     ScheduleProgress next = state.planStep(timeMs, calendar);
-    if (next != null) {
-      proposeStep(state, next);
-      return;
-    }
     var dayClose =
         new DayCommand(DayCommand.Type.CLOSE, state.findDayToClose(timeMs, calendar), timeMs);
-    currentState = state;
-    hasDueDayClose = dayClose.day() != 0 || calendar.isClosing();
-    if (!ledger.getAccess().closed()
-        && ledger.isApplicable(dayClose)
-        && isEveryShardCurrent()
-        && matchAllShards(status -> !status.endingAuctions())) {
-      LOGGER.info("Proposing the scheduled close of day {}", dayClose.day());
-      pendingIndex = replica.proposeEntry(new LedgerEntry.ChangeDay(dayClose).toPayload());
+    if (!clock.isConfirmedByGroups(timeUs, context.loop())) {
+      recordDelay(
+          next == null && dayClose.day() == 0
+              ? null
+              : (next == null ? describeDayClose(dayClose.day()) : describeStep(next))
+                  + " is late, because too few nodes confirm the time; start them, or correct their clocks",
+          0);
+    } else if (next != null) {
+      proposeStep(state, next);
+    } else {
+      currentState = state;
+      hasDueDayClose = dayClose.day() != 0 || calendar.isClosing();
+      if (state.progress() != null) {
+        completeStep(state.progress(), dayClose);
+      }
     }
+  }
+
+  /** Proposes {@code dayClose} if it is due, once the shards have completed {@code progress}. */
+  private void completeStep(ScheduleProgress progress, DayCommand dayClose) {
+    List<Integer> lateShards = listLateShards();
+    if (dayClose.requestTimeMs() < progress.timeMs()) {
+      recordDelay(
+          "the schedule waits until %s, the time of its last step; correct the clocks, and set it again"
+              .formatted(Instant.ofEpochMilli(progress.timeMs())),
+          0);
+    } else if (!lateShards.isEmpty()) {
+      recordDelay(describeStep(progress) + " is late on " + GroupNames.formatShards(lateShards), 0);
+    } else if (ledger.getAccess().closed() || !ledger.isApplicable(dayClose)) {
+      delay = null;
+    } else {
+      List<Integer> endingShards = listShards(ShardStatus::endingAuctions);
+      if (endingShards.isEmpty()) {
+        LOGGER.info("Proposing the scheduled close of day {}", dayClose.day());
+        pendingIndex = replica.proposeEntry(new LedgerEntry.ChangeDay(dayClose).toPayload());
+      } else {
+        recordDelay(
+            "%s is late, because auctions run on %s; see 'rivanne auction list', and end any that an operator has started"
+                .formatted(describeDayClose(dayClose.day()), GroupNames.formatShards(endingShards)),
+            progress.step().randomEpochs());
+      }
+    }
+  }
+
+  /** A delay becomes a problem once it has lasted, whichever causes it has had. */
+  private void recordDelay(@Nullable String description, int expectedEpochs) {
+    if (delay == null) {
+      delayStartNs = context.loop().getTimeNs();
+    }
+    delay = description;
+    delayDeadlineNs = delayStartNs + MAX_DELAY_NS + expectedEpochs * ShardEpochs.EPOCH_DURATION_NS;
+  }
+
+  private static String describeStep(ScheduleProgress progress) {
+    return "the scheduled step to " + progress.step().action().getPhaseLabel();
+  }
+
+  private static String describeDayClose(int day) {
+    return "the scheduled close of day " + day;
   }
 
   /** Returns whether a shard has a later step than {@code state}, and proposes that one. */
   private boolean adoptLaterStep(ScheduleState state) {
     ScheduleProgress latest =
-        streamShardStatuses()
+        IntStream.range(0, context.links().getShardCount())
+            .mapToObj(this::findStatus)
             .flatMap(Optional::stream)
             .map(ShardStatus::venue)
             .filter(venue -> venue.getStepNumber() > state.getStepNumber())
@@ -169,28 +230,31 @@ final class ScheduleRunner {
   }
 
   private boolean isEveryShardCurrent() {
-    VenueState venue = getVenueState();
-    return ledger.getTradingSchedule().equals(currentState)
-        && matchAllShards(
-            status ->
-                status.venue().hasReachedStageOf(venue)
-                    && status.venue().getStepNumber() >= venue.getStepNumber());
+    return ledger.getTradingSchedule().equals(currentState) && listLateShards().isEmpty();
   }
 
-  private boolean matchAllShards(Predicate<ShardStatus> condition) {
-    return streamShardStatuses().allMatch(status -> status.filter(condition).isPresent());
+  private List<Integer> listLateShards() {
+    VenueState venue = getVenueState();
+    return listShards(
+        status ->
+            !status.venue().hasReachedStageOf(venue)
+                || status.venue().getStepNumber() < venue.getStepNumber());
+  }
+
+  /** Returns the shards whose status matches {@code condition}, or is unknown. */
+  private List<Integer> listShards(Predicate<ShardStatus> condition) {
+    return IntStream.range(0, context.links().getShardCount())
+        .filter(shard -> findStatus(shard).stream().allMatch(condition))
+        .boxed()
+        .toList();
   }
 
   /** The furthest replica speaks for its shard. Each reports only committed state. */
-  private Stream<Optional<ShardStatus>> streamShardStatuses() {
-    SettlementLinks links = context.links();
-    return IntStream.range(0, links.getShardCount())
-        .mapToObj(
-            shard ->
-                links.getAllLinks().stream()
-                    .filter(SettlementLink::isReachable)
-                    .map(link -> link.findStatus(shard))
-                    .filter(Objects::nonNull)
-                    .max(Comparator.comparingLong(ShardStatus::sealedEpoch)));
+  private Optional<ShardStatus> findStatus(int shard) {
+    return context.links().getAllLinks().stream()
+        .filter(SettlementLink::isReachable)
+        .map(link -> link.findStatus(shard))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(ShardStatus::sealedEpoch));
   }
 }

@@ -3,6 +3,7 @@ package com.rivanne.node.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.rivanne.node.clock.ClusterClock.GroupSamples;
 import com.rivanne.node.clock.ClusterClock.Sample;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
@@ -45,6 +46,21 @@ class ClusterClockTest {
     assertThat(clock.isConfirmed(timeUs, loop)).isEqualTo(expectedConfirmation);
   }
 
+  /** Five of the ten nodes are down. This one is a replica of the ledger. */
+  @ParameterizedTest
+  @CsvSource({"0 0, 0 0, true", "0 0, 0 60, false", "0 60, 0 0, false", "0 0, 0, false"})
+  void shouldConfirmTheTimeOfAMajorityOfEveryGroup(
+      String ledgerErrorsS, String shardErrorsS, boolean expectedConfirmation) {
+    clock.setSamples(createSamples(ledgerErrorsS + " " + shardErrorsS), 9);
+    clock.setGroupSamples(
+        List.of(
+            new GroupSamples(createSamples(ledgerErrorsS), true, 5),
+            new GroupSamples(createSamples(shardErrorsS), false, 3)));
+
+    assertThat(clock.isConfirmed(realTimeUs, loop)).isFalse();
+    assertThat(clock.isConfirmedByGroups(realTimeUs, loop)).isEqualTo(expectedConfirmation);
+  }
+
   @Test
   void shouldNotAdvanceWithAJumpOfTheMonotonicClock() {
     setPeerErrors("0 0 0 0 0");
@@ -71,11 +87,13 @@ class ClusterClockTest {
   }
 
   private void setPeerErrors(String errorsS) {
-    clock.setSamples(
-        Arrays.stream(errorsS.split(" "))
-            .map(error -> TimeUnit.SECONDS.toMicros(Long.parseLong(error)))
-            .map(errorUs -> new Sample(realTimeUs + errorUs, loop.getTimeNs()))
-            .toList(),
-        5);
+    clock.setSamples(createSamples(errorsS), 5);
+  }
+
+  private List<Sample> createSamples(String errorsS) {
+    return Arrays.stream(errorsS.split(" "))
+        .map(error -> TimeUnit.SECONDS.toMicros(Long.parseLong(error)))
+        .map(errorUs -> new Sample(realTimeUs + errorUs, loop.getTimeNs()))
+        .toList();
   }
 }

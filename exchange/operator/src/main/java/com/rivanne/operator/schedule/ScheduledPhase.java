@@ -1,6 +1,5 @@
 package com.rivanne.operator.schedule;
 
-import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.schedule.TradingSchedule;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -30,18 +29,9 @@ public record ScheduledPhase(String phase, String time, String localTime) {
         .map(
             next ->
                 new ScheduledPhase(
-                    getLabel(next.action()),
+                    next.action().getPhaseLabel(),
                     next.time().toString(),
                     LOCAL_FORMAT.format(next.time().atZone(schedule.resolveZone()))))
         .toList();
-  }
-
-  public static String getLabel(ScheduleAction action) {
-    return switch (action) {
-      case START_OPENING_AUCTION -> "opening_auction";
-      case START_TRADING -> "trading";
-      case START_CLOSING_AUCTION -> "closing_auction";
-      case CLOSE, SUSPEND -> "closed";
-    };
   }
 }

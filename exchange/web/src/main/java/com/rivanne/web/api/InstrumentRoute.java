@@ -110,7 +110,7 @@ final class InstrumentRoute {
                       current == null ? null : current.timeZone(),
                       current == null || progress == null
                           ? null
-                          : ScheduledPhase.getLabel(progress.step().action()),
+                          : progress.step().action().getPhaseLabel(),
                       ScheduledPhase.listUpcoming(current, now)));
             });
   }

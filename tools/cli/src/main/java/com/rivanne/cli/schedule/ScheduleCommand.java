@@ -73,7 +73,7 @@ public final class ScheduleCommand {
       getErr()
           .printf(
               "Scheduled phase: %s. Next: %s at %s.%n",
-              progress == null ? "none yet" : ScheduledPhase.getLabel(progress.step().action()),
+              progress == null ? "none yet" : progress.step().action().getPhaseLabel(),
               next.phase(),
               next.localTime());
     }
