@@ -1,8 +1,10 @@
 package com.rivanne.cluster.day;
 
+import com.rivanne.cluster.EpochHash;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -28,6 +30,16 @@ public record TradingCalendar(List<ClosedDay> closedDays, DaySchedule schedule) 
   /** Returns whether the open day's last epoch is fixed. */
   public boolean isClosing() {
     return schedule.closingDay() == getOpenDay();
+  }
+
+  /** Returns the calendar that a close of the open day would leave, for a forecast. */
+  public TradingCalendar assumeDayClose() {
+    List<ClosedDay> days = new ArrayList<>(closedDays);
+    days.add(
+        new ClosedDay(
+            getOpenDay(), schedule.closeEpoch(), EpochHash.INITIAL, ClosedDay.UNKNOWN_TIME_MS));
+    return new TradingCalendar(
+        days, new DaySchedule(getOpenDay(), schedule.closeEpoch(), schedule.archivedDay()));
   }
 
   /** Returns a day before the open one, or {@link ClosedDay#NONE} for day 0. */

@@ -85,12 +85,6 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
         : 0;
   }
 
-  /** Returns the state after the step that is due, if any. */
-  public ScheduleState applyDueStep(long timeMs, TradingCalendar calendar) {
-    ScheduleProgress next = planStep(timeMs, calendar);
-    return next == null ? this : new ScheduleState(choice, next);
-  }
-
   public static ScheduleState readFrom(ByteReader reader) {
     return new ScheduleState(
         ScheduleChange.readFrom(reader), ScheduleProgress.readNullable(reader));

@@ -10,7 +10,9 @@ import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.credential.CredentialClient;
 import com.rivanne.orchestration.OperatorConnection;
 import com.rivanne.recovery.AccessClient;
+import com.rivanne.recovery.ReopeningForecast;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,6 +26,17 @@ import picocli.CommandLine.Option;
       "Without --confirm, lists the valid credentials and what to check, and stays closed."
     })
 public final class ReopenCommand extends ClusterCommand {
+  private static final String LOST_COMMANDS =
+      """
+      Any recent command may be lost. Check each list, and repeat what is missing:
+        rivanne controls            additions, blocks, limits, credit limits, halts and bands
+        rivanne auction list        auctions, opened or closed instruments, ranges and reference prices
+        rivanne instrument changes  splits, tick changes, delistings and their withdrawals
+        rivanne trade list          busts; fill numbers can recur, so check each fill first
+        rivanne schedule show       the schedule
+        rivanne day                 day closes and archivings
+      """;
+
   @Option(
       names = "--confirm",
       description = "Confirm that every revocation, block, limit, halt and band is in force.")
@@ -43,6 +56,10 @@ public final class ReopenCommand extends ClusterCommand {
         }
         // An instrument must be open before the operator can repeat its halt or band.
         new VenueControls(connection.getSession(), options.getTimeout()).completeListing().join();
+        printForecast(
+            ReopeningForecast.listEvents(
+                    connection.getSession(), options.getTimeout(), Instant.now())
+                .join());
         if (!confirmed) {
           throw new CommandException("the venue stays closed; add --confirm to reopen it");
         }
@@ -62,14 +79,22 @@ public final class ReopenCommand extends ClusterCommand {
   }
 
   private void printChecklist(List<Credential> validCredentials) {
-    getOut().println("Valid credentials; run 'rivanne revoke NAME' for each that was revoked:");
+    getOut()
+        .println(
+            "Valid credentials; run 'rivanne revoke NAME' for each that was revoked, and issue missing ones again:");
     validCredentials.stream()
         .map(Credential::name)
         .sorted()
         .forEach(name -> getOut().println("  " + name));
-    getOut()
-        .println(
-            "Then run 'rivanne controls', and repeat each missing addition, block, limit, halt and band.");
+    getOut().print(LOST_COMMANDS);
     getOut().flush();
+  }
+
+  private void printForecast(List<String> events) {
+    if (!events.isEmpty()) {
+      getOut().println("With the reopening:");
+      events.forEach(event -> getOut().println("  " + event));
+      getOut().flush();
+    }
   }
 }
