@@ -178,7 +178,7 @@ public final class CommandProcessor {
   // Each of the following returns the number of cancelled orders, or BulkCanceller.SUSPENDED.
 
   private int setHalted(SetHalted command) {
-    auctions.advanceClock();
+    auctions.prepareCommand();
     changeHalts(
         command.instrumentIds().stream().filter(markets::hasMarket).toList(), command.halted());
     return 0;

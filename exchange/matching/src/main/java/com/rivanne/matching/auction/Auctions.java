@@ -106,7 +106,7 @@ public final class Auctions {
     if (!uncrosser.hasTasks()) {
       // Every auction follows a command, at least the one that set its ranges.
       history.getRecorder().finishLegacyBlock();
-      advanceClock();
+      prepareCommand();
       switch (command) {
         case StartAuctions start ->
             visitMarkets(start.instrumentIds(), market -> startAuction(market, start));
@@ -145,6 +145,14 @@ public final class Auctions {
       if (epochCount > 0) {
         extendHaltedAuctions(epochCount);
       }
+    }
+  }
+
+  /** Call before a command that can start or lift a halt, or end an auction. */
+  public void prepareCommand() {
+    if (hasVersion6Rules()) {
+      advanceClock();
+      extendHaltedAuctions(0);
     }
   }
 
