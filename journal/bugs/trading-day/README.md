@@ -13,6 +13,7 @@
 - [A right time fell when most clocks jumped back](clocks-that-jump-back.md)
 - [Shards accepted the day close of a replaced ledger](day-close-of-a-replaced-ledger.md)
 - [A clock fault moved the day's open](day-open-after-a-clock-fault.md)
+- [A recovered shard traded and changed positions before `reopen`](effects-before-the-reopening.md)
 - [A retry got the rejection of another request](future-day-rejection-for-a-retry.md)
 - [Readers stalled on an idle shard after an archiving](idle-shard-after-an-archive.md)
 - [A late cancel or replace changed a later day's order](late-change-of-a-later-order.md)
@@ -23,7 +24,11 @@
 - [Archiving turned the open day's rejections into `unknown`](rejections-after-an-archiving.md)
 - [Report times fell, and shards without a false report stood still](report-times-that-fell.md)
 - [A right time fell when nodes started with slow clocks](restart-with-slow-clocks.md)
+- [After a restore or recovery, the schedule closed the wrong day, or none](schedule-after-a-recovery.md)
+- [The loss of a tolerated zone stopped the schedule](schedule-without-a-zone.md)
 - [A second clock jump within a minute of a correction gives a false time](second-clock-jump.md)
 - [`day close` did not name a silent gateway](silent-gateway-at-close.md)
+- [Steps and commands ended the wrong auctions, or none](steps-against-phases.md)
+- [An auction uncrossed before firms could send orders](uncross-without-time-for-firms.md)
 - [Refusals for an archived day were called rejections](undecidable-requests.md)
 - [A final rejection became `unknown` after an archiving](unrecordable-rejections.md)

@@ -31,8 +31,8 @@ that a majority confirms it. Ledger nodes start to sample clocks only once a sch
 
 ## What remains
 
-- After an outage across an auction's end, the auction uncrosses within its random delay of the restart, possibly before a firm has reconnected to cancel.
-  Expiring its orders instead would lose the closing price. Cancel-on-disconnect covers a firm that does not accept that.
+- After an outage across an auction's end, firms get [50 epochs](../../bugs/trading-day/uncross-without-time-for-firms.md) to reconnect and cancel.
+  Expiring its orders instead would lose the closing price. Cancel-on-disconnect covers a firm that needs longer.
 - A session lies within one local day, and all instruments share one schedule.
 
 ## Tests

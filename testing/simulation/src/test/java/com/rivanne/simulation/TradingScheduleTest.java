@@ -10,6 +10,7 @@ import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.schedule.SessionTimes;
 import com.rivanne.cluster.schedule.TradingSchedule;
+import com.rivanne.node.NodeSettings;
 import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.operator.schedule.ScheduleClient;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +161,43 @@ class TradingScheduleTest {
         .awaitResult(createControls().submitCommand(new SetHalted(List.of(0), false)))
         .requireAll("resume");
     assertThat(finishDay().get(0)).matches("a+");
+  }
+
+  @Test
+  void shouldHoldTheClosingAuctionWhileTheDisksAreFullAndNoFirmSendsARequest() {
+    startDay(8);
+    waitForStep(ScheduleAction.START_CLOSING_AUCTION);
+    waitForPhase(TradingPhase.AUCTION);
+    scenario.stopWorkload();
+    submitCrossingOrders(TimeInForce.AT_CLOSE);
+    List<SimulatedNode> ledgerNodes = scenario.cluster.getNodes(Role.LEDGER);
+    long freeBytes = NodeSettings.SMALL.replication().minFreeDiskBytes() * 3 / 4;
+    ledgerNodes.forEach(
+        node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + freeBytes));
+
+    waitForStep(ScheduleAction.CLOSE);
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(readStatuses()).allMatch(status -> status.phase() == TradingPhase.AUCTION);
+    ledgerNodes.forEach(SimulatedNode::freeDisk);
+    assertThat(finishDay().get(0)).endsWith("aU");
+  }
+
+  @Test
+  void shouldCloseTheDayWithoutMostNodesWhileEveryGroupHasItsMajority() {
+    startDay(9);
+    int earlierNodeCount = scenario.cluster.getNodes().size();
+    IntStream.range(0, 4).forEach(_ -> scenario.cluster.addMatchingNode(1));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(node -> node.updateConfig(scenario.cluster.getConfig()));
+    waitForStep(ScheduleAction.START_TRADING);
+
+    nodes.stream().skip(earlierNodeCount).forEach(SimulatedNode::losePower);
+    nodes.getFirst().losePower();
+    scenario.cluster.getNodes(Role.LEDGER).subList(0, 2).forEach(SimulatedNode::losePower);
+
+    waitForClosedDay();
+    assertThat(readStatuses()).allMatch(status -> status.phase() == TradingPhase.CLOSED);
   }
 
   /** Sets a schedule whose session is yet to begin, and returns once the venue is closed. */

@@ -132,6 +132,52 @@ class ScheduleStateTest {
   }
 
   @Test
+  void shouldLetADayCloseReplaceThatOfASessionWhoseCloseStepIsLate() {
+    setSchedule(REGULAR, "2027-03-08T15:00");
+    runAt("2027-03-08T15:00");
+    closeDay();
+
+    assertThat(runAt("2027-03-08T22:00")).containsExactly("CLOSE");
+  }
+
+  @Test
+  void shouldContinueASessionInTheNextDayAfterAnEarlierDayClose() {
+    setSchedule(REGULAR, "2027-03-08T15:00");
+    runAt("2027-03-08T15:00");
+    ScheduleProgress earlier = state.progress();
+    closeDay();
+
+    runAt("2027-03-08T16:00");
+
+    assertThat(state.progress().isSameStep(earlier)).isTrue();
+    assertThat(runAt("2027-03-08T22:00")).containsExactly("CLOSE", "day 2");
+  }
+
+  @Test
+  void shouldSuspendASessionThatIsDelayedDuringItsOpeningAuction() {
+    setSchedule(REGULAR, "2027-03-08T14:10");
+    runAt("2027-03-08T14:10");
+
+    setSchedule(
+        createSchedule(Set.of(), "09:20", "09:50", "15:55", "16:00", "16:30"), "2027-03-08T14:11");
+
+    assertThat(runEveryMinute("2027-03-08T14:11", "2027-03-08T15:00"))
+        .containsExactly(
+            "2027-03-08T14:11 SUSPEND",
+            "2027-03-08T14:20 START_OPENING_AUCTION",
+            "2027-03-08T14:50 START_TRADING");
+  }
+
+  @Test
+  void shouldNotStartAClosingAuctionWhileADayIsClosing() {
+    setSchedule(REGULAR, "2027-03-08T15:00");
+    runAt("2027-03-08T15:00");
+
+    var closing = new TradingCalendar(List.of(), new DaySchedule(1, 500, 0));
+    assertThat(state.planStep(parseTimeMs("2027-03-08T20:55"), closing)).isNull();
+  }
+
+  @Test
   void shouldNotOpenWhileADayIsClosing() {
     setSchedule(REGULAR, "2027-03-08T00:00");
     runAt("2027-03-08T00:00");

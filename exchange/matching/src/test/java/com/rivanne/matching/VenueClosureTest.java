@@ -1,0 +1,126 @@
+package com.rivanne.matching;
+
+import static com.rivanne.matching.Requests.createBuy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
+import com.rivanne.cluster.control.AuctionCommand.SetClosed;
+import com.rivanne.cluster.control.ChangeCommand.BookSplit;
+import com.rivanne.cluster.control.ChangeCommand.SubmitChange;
+import com.rivanne.cluster.control.ChangeCommand.WithdrawChange;
+import com.rivanne.cluster.control.ChangeRecord;
+import com.rivanne.cluster.control.ChangeRecord.State;
+import com.rivanne.cluster.control.InstrumentChange;
+import com.rivanne.cluster.control.InstrumentChange.Delisting;
+import com.rivanne.cluster.control.InstrumentChange.Split;
+import com.rivanne.cluster.control.InstrumentChange.TickChange;
+import com.rivanne.cluster.control.ScheduleAction;
+import com.rivanne.cluster.schedule.ScheduleProgress;
+import com.rivanne.cluster.schedule.VenueState;
+import com.rivanne.cluster.schedule.VenueState.Stage;
+import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.TradingPhase;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A shard between a restore or recovery and the reopening. */
+class VenueClosureTest {
+  private static final List<Integer> IDS = List.of(0);
+
+  private final TestShard shard = new TestShard();
+
+  @Test
+  void shouldTakeAStepOnlyFromAnAnnouncementAfterTheConfirmation() {
+    ScheduleProgress close = createStep(1, ScheduleAction.CLOSE, 1);
+    announceState(VenueState.DATA_LOSS);
+    shard.restartFromSnapshot();
+
+    // The first is a delayed cut from before the closure.
+    announceState(new VenueState(0, Stage.OPEN, close));
+    announceState(new VenueState(1, Stage.CLOSED, close));
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.TRADING);
+
+    announceState(new VenueState(1, Stage.CONFIRMED, close));
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.CLOSED);
+  }
+
+  @Test
+  void shouldKeepTheOperatorsPhaseWhenAStepIsRepeatedForTheNextDay() {
+    announceState(new VenueState(0, Stage.OPEN, createStep(1, ScheduleAction.START_TRADING, 1)));
+    shard.applyCommand(new SetClosed(IDS, true));
+    var repeat = new VenueState(0, Stage.OPEN, createStep(2, ScheduleAction.START_TRADING, 2));
+
+    announceState(repeat);
+
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.CLOSED);
+    assertThat(shard.getState().getAuctions().getVenueState()).isEqualTo(repeat);
+  }
+
+  @Test
+  void shouldLetTheOperatorWithdrawTheChangesOfAMissedDay() {
+    submitChange("delisting", 2, new Delisting());
+    announceState(VenueState.DATA_LOSS);
+
+    shard.closeDay(1, 1);
+    shard.restartFromSnapshot();
+
+    assertThat(listRecords()).map(ChangeRecord::state).containsExactly(State.SCHEDULED);
+    assertThat(shard.submitRequest(createBuy("early", 1, 1)).reason())
+        .isEqualTo(Reason.INSTRUMENT_HALTED);
+    shard.applyCommand(new WithdrawChange(IDS, "delisting"));
+    announceState(new VenueState(2, Stage.OPEN, null));
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.TRADING);
+  }
+
+  @Test
+  void shouldApplyTheChangesOfMissedDaysByDayAtTheConfirmation() {
+    submitChange("later", 3, new TickChange(7));
+    submitChange("earlier", 2, new TickChange(5));
+    submitChange("future", 4, new Delisting());
+    announceState(VenueState.DATA_LOSS);
+    shard.closeDay(1, 1);
+    shard.closeDay(2, 1);
+    shard.restartFromSnapshot();
+
+    announceState(new VenueState(1, Stage.CONFIRMED, null));
+
+    assertThat(listRecords())
+        .map(ChangeRecord::state)
+        .containsExactly(State.APPLIED, State.APPLIED, State.SCHEDULED);
+    assertThat(shard.getState().findBook(0).getTickSize()).isEqualTo(7);
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.TRADING);
+  }
+
+  @Test
+  void shouldBookAStartedSplitOnlyAfterTheConfirmation() {
+    submitChange("split", 2, new Split(2, 1, 1));
+    shard.closeDay(1, 1);
+    var booking = new BookSplit(listRecords().getFirst(), List.of());
+    announceState(VenueState.DATA_LOSS);
+
+    shard.applyCommand(booking);
+    assertThat(listRecords()).map(ChangeRecord::state).containsExactly(State.ADJUSTING);
+
+    announceState(new VenueState(1, Stage.CONFIRMED, null));
+    shard.applyCommand(booking);
+    assertThat(listRecords()).map(ChangeRecord::state).containsExactly(State.APPLIED);
+  }
+
+  private static ScheduleProgress createStep(long number, ScheduleAction action, int day) {
+    return new ScheduleProgress(
+        new RunScheduleStep(number, action, 0), number, LocalDate.of(2027, 3, 8), day);
+  }
+
+  private void announceState(VenueState state) {
+    shard.applyEntry(ShardEntries.encodeVenueState(state));
+  }
+
+  private void submitChange(String id, int day, InstrumentChange.Terms terms) {
+    shard.applyCommand(new SubmitChange(IDS, new InstrumentChange(id, day, terms)));
+  }
+
+  private List<ChangeRecord> listRecords() {
+    return shard.getState().getCommands().getChanges().describeChanges().records();
+  }
+}
