@@ -1,6 +1,7 @@
 package com.rivanne.transport;
 
 import com.rivanne.codec.ByteWriter;
+import java.util.function.Consumer;
 
 /** An ordered, reliable stream of frames in each direction. Owned by one event loop. */
 public interface Connection {
@@ -12,6 +13,9 @@ public interface Connection {
 
   /** Part of the close reason if the peer's release has another transport version. */
   String INCOMPATIBLE_RELEASE = "the two processes are of releases that cannot run together";
+
+  /** Starts the close reason after {@link #failFrame}. */
+  String UNENCODABLE_FRAME = "cannot encode a frame: ";
 
   /** The close reason after {@link #close}. */
   String CLOSED_LOCALLY = "closed locally";
@@ -46,7 +50,28 @@ public interface Connection {
     return writer;
   }
 
+  /** A frame above {@link #MAX_FRAME_BYTES} is handled as by {@link #failFrame}. */
   void endFrame();
+
+  /**
+   * Discards the open frame, which cannot be encoded, and closes. The peer's request then fails,
+   * and this process keeps running. Implementations for tests throw {@code failure} instead.
+   */
+  default void failFrame(RuntimeException failure) {
+    throw failure;
+  }
+
+  /** Sends the frame that {@code encoder} writes, or calls {@link #failFrame} if that throws. */
+  default void sendAnswer(Consumer<ByteWriter> encoder) {
+    ByteWriter frame = beginFrame();
+    try {
+      encoder.accept(frame);
+    } catch (RuntimeException failure) {
+      failFrame(failure);
+      return;
+    }
+    endFrame();
+  }
 
   /**
    * Like {@link #endFrame}, for a frame that many connections get at the same moment. It leaves

@@ -64,6 +64,18 @@ public final class FrameEncoder {
     headerOffset = NO_FRAME;
   }
 
+  /** Ends the open frame of {@code connection}, which fails instead if that frame is too long. */
+  public void endFrame(Connection connection) {
+    try {
+      endFrame();
+    } catch (IllegalStateException failure) {
+      if (headerOffset == NO_FRAME) {
+        throw failure;
+      }
+      connection.failFrame(failure);
+    }
+  }
+
   /** Removes a frame that was begun but not ended, if there is one. */
   public void discardOpenFrame() {
     if (headerOffset != NO_FRAME) {

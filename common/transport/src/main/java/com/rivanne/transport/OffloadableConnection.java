@@ -7,6 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An accepted connection whose socket and encryption can move to another event loop and back, which
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * even while the owner is busy. Owned by the loop that accepted it.
  */
 public final class OffloadableConnection implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OffloadableConnection.class);
+
   // A socket that its peer closes during a move can be lost without an event.
   private static final long MOVE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_MOVE_CHECK_COUNT = 10;
@@ -135,12 +139,23 @@ public final class OffloadableConnection implements Connection {
       localSocket.endFrame();
       return;
     }
-    output.getEncoder().endFrame();
+    output.getEncoder().endFrame(this);
     if (closed) {
       output.getEncoder().clear();
     } else {
       outputTask.requestRun();
     }
+  }
+
+  @Override
+  public void failFrame(RuntimeException failure) {
+    if (localSocket != null) {
+      localSocket.failFrame(failure);
+      return;
+    }
+    LOGGER.error("Closing a connection for which a frame cannot be encoded", failure);
+    output.getEncoder().discardOpenFrame();
+    close();
   }
 
   @Override

@@ -9,11 +9,7 @@ import java.util.function.Consumer;
 public record Requester(EventLoop loop, Connection connection) {
   /** Sends the frame that {@code encoder} later writes on the owning loop. Thread-safe. */
   public void sendFrame(Consumer<ByteWriter> encoder) {
-    loop.execute(
-        () -> {
-          encoder.accept(connection.beginFrame());
-          connection.endFrame();
-        });
+    loop.execute(() -> connection.sendAnswer(encoder));
   }
 
   /**

@@ -27,8 +27,7 @@ public final class SerialResponder {
     loop.execute(
         () -> {
           responsePending = false;
-          encoder.accept(connection.beginFrame());
-          connection.endFrame();
+          connection.sendAnswer(encoder);
         });
   }
 }

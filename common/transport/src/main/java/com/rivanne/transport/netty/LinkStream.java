@@ -74,8 +74,16 @@ final class LinkStream implements Connection {
 
   @Override
   public void endFrame() {
-    encoder.endFrame();
+    encoder.endFrame(this);
     flushTask.requestRun();
+  }
+
+  @Override
+  public void failFrame(RuntimeException failure) {
+    LOGGER.error(
+        "Closing a stream to node {}, for which a frame cannot be encoded", peerNodeId, failure);
+    encoder.discardOpenFrame();
+    closeLocally(UNENCODABLE_FRAME + failure.getMessage());
   }
 
   @Override

@@ -114,6 +114,16 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   }
 
   @Override
+  public void failFrame(RuntimeException failure) {
+    LOGGER.error(
+        "Closing the connection of {}, for which a frame cannot be encoded",
+        describeAddress(),
+        failure);
+    discardOpenFrame();
+    closeWithReason(UNENCODABLE_FRAME + failure.getMessage());
+  }
+
+  @Override
   public void endLowPriorityFrame() {
     completeFrame();
     if (!flushScheduled && !lowPriorityFlushScheduled) {
@@ -264,10 +274,11 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     if (encoder == null) {
       throw new IllegalStateException("endFrame was called without beginFrame");
     }
-    encoder.endFrame();
+    FrameEncoder frames = encoder;
+    frames.endFrame(this);
     if (state == State.CLOSED) {
-      encoder.clear();
-    } else if (encoder.getLength() >= EARLY_FLUSH_BYTES
+      frames.clear();
+    } else if (frames.getLength() >= EARLY_FLUSH_BYTES
         && (peerKind == PeerKind.CLIENT || loop.isThrottled())) {
       earlyFlush.requestRun();
     }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.Requester;
 import com.rivanne.transport.WorkerKind;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,30 @@ class NodeConnectionTest extends HostFixture {
     for (byte[] frame : frames) {
       assertThat(handler.awaitFrame()).isEqualTo(frame);
     }
+  }
+
+  @Test
+  void shouldCloseOnlyTheConnectionWhoseAnswerExceedsAFrame() throws Exception {
+    listenWith((connection, _) -> sendFrame(connection, new byte[Connection.MAX_FRAME_BYTES + 1]));
+
+    assertOnlyTheRequestFails();
+  }
+
+  @Test
+  void shouldCloseOnlyTheConnectionWhoseAnswerCannotBeEncoded() throws Exception {
+    EventLoop loop = getFirstLoop(server);
+    listenWith(
+        (connection, _) ->
+            new Requester(loop, connection)
+                .sendFrame(frame -> frame.writeInt(Math.toIntExact(Long.MAX_VALUE))));
+
+    assertOnlyTheRequestFails();
+  }
+
+  private void assertOnlyTheRequestFails() throws Exception {
+    assertThat(connectAndSend(dialerLoop, OTHER_SERVICE, PAYLOAD).awaitCloseReason()).isNotEmpty();
+    assertThat(connectAndSend(dialerLoop, ECHO_SERVICE, PAYLOAD).awaitFrame()).isEqualTo(PAYLOAD);
+    assertThat(failures).isEmpty();
   }
 
   @Test

@@ -14,6 +14,7 @@ public sealed interface ControlResponse
         ControlResponse.Outcome,
         ControlResponse.RejectionPage,
         ControlResponse.ClosingPrices,
+        ControlResponse.Rejection,
         ControlResponse.Refusal {
   void writeTo(ByteWriter frame);
 
@@ -21,6 +22,7 @@ public sealed interface ControlResponse
     int type = frame.readByte();
     return switch (type) {
       case Refusal.TYPE -> new Refusal(frame.readString());
+      case Rejection.TYPE -> new Rejection(frame.readString());
       case BustOutcome.TYPE -> BustOutcome.readFrom(frame);
       case ShardChanges.TYPE -> ShardChanges.readFrom(frame);
       case Outcome.TYPE ->
@@ -97,6 +99,17 @@ public sealed interface ControlResponse
     public void writeTo(ByteWriter frame) {
       frame.writeByte(TYPE);
       ListCodec.writeList(frame, closes, InstrumentClose::writeTo);
+    }
+  }
+
+  /** The request cannot be served, by any replica. */
+  record Rejection(String reason) implements ControlResponse {
+    static final int TYPE = 9;
+
+    @Override
+    public void writeTo(ByteWriter frame) {
+      frame.writeByte(TYPE);
+      frame.writeString(reason);
     }
   }
 

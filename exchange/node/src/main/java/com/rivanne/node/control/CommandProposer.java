@@ -8,6 +8,7 @@ import com.rivanne.cluster.control.ControlResponse;
 import com.rivanne.cluster.control.ControlResponse.Refusal;
 import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.ShardCommand;
+import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
@@ -114,7 +115,22 @@ public final class CommandProposer {
           trackRequester(
               requester, () -> proposeEntry(requester, request.expectedRevision(), revocation)));
     } else {
-      proposeEntry(requester, request.expectedRevision(), command);
+      proposeWithinBudget(requester, request.expectedRevision(), command);
+    }
+  }
+
+  /** Only a command for the current revision can apply, and it applies to the current controls. */
+  private void proposeWithinBudget(
+      Requester requester, long expectedRevision, ShardCommand command) {
+    ShardControls controls = state.getCommands().getControls();
+    ControlResponse refusal =
+        expectedRevision > controls.revision()
+            ? new Refusal("the leader has not applied revision " + expectedRevision + " yet")
+            : FirmControlBudget.checkCommand(command, controls, state.getCredit().getLimits());
+    if (refusal == null) {
+      proposeEntry(requester, expectedRevision, command);
+    } else {
+      ControlService.sendResponse(requester, refusal);
     }
   }
 

@@ -91,14 +91,22 @@ public final class ControlClient {
   }
 
   private <T> CompletableFuture<T> sendRequest(ControlRequest request, Class<T> responseType) {
-    return caller.sendRequest(
-        request::writeTo,
-        frame -> {
-          ControlResponse response = ControlResponse.readFrom(frame);
-          if (response instanceof Refusal refusal) {
-            throw new UnusableResponseException(refusal.reason());
-          }
-          return responseType.cast(response);
-        });
+    return caller
+        .sendRequest(
+            request::writeTo,
+            frame -> {
+              ControlResponse response = ControlResponse.readFrom(frame);
+              if (response instanceof Refusal refusal) {
+                throw new UnusableResponseException(refusal.reason());
+              }
+              return response;
+            })
+        .thenApply(
+            response -> {
+              if (response instanceof ControlResponse.Rejection rejection) {
+                throw new CommandRejectedException(shard, rejection.reason());
+              }
+              return responseType.cast(response);
+            });
   }
 }

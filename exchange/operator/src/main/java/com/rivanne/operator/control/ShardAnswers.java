@@ -43,7 +43,8 @@ public record ShardAnswers<T>(
   }
 
   private @Nullable Void addFailure(int shard, Throwable failure) {
-    if (!(failure.getCause() instanceof OperatorException cause)) {
+    if (!(failure.getCause() instanceof OperatorException cause)
+        || cause instanceof CommandRejectedException) {
       throw new CompletionException(failure.getCause());
     }
     failures.put(shard, String.valueOf(cause.getMessage()));
