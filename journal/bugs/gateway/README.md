@@ -18,3 +18,4 @@
 - [A gateway with an outdated listing rejected an accepted order over the binary protocol](unlisted-instrument-ids.md)
 - [A stalled loop cancelled the orders of connected sessions](stalled-loop-cancels-orders.md)
 - [The gateway's own close counted as the client's disconnect](dismissed-sessions.md)
+- [The venue's retries of `credit_pending` used up the order rate](credit-retries-use-the-rate.md)

@@ -412,7 +412,9 @@ public final class SessionProtocol {
     private void routeRequest(int shard, long sequence, boolean requiresPredecessor) {
       OrderRequest request = requestRecord.getRequest();
       Reason refusal = authorizeRequest(request.getFirm());
-      if (refusal == Reason.NONE && !permits.tryAdmitRequest(shard, request)) {
+      if (refusal == Reason.NONE
+          && !router.getRequestQueue(shard).takeCreditRetry(session, sequence, request.getFirm())
+          && !permits.tryAdmitRequest(shard, request)) {
         refusal = Reason.RATE_LIMITED;
       }
       if (refusal == Reason.NONE) {

@@ -12,6 +12,7 @@ public final class BatchPool {
   private final ArrayDeque<PendingBatch> freeBatches = new ArrayDeque<>();
   private final SessionTable sessions;
   private final LoopContext context;
+  private final CreditRetries creditRetries;
   private final int maxFreeBatchCount;
   private int requestCount;
 
@@ -19,6 +20,11 @@ public final class BatchPool {
     this.context = context;
     maxFreeBatchCount = context.limits().maxRequests() / REQUESTS_PER_FREE_BATCH;
     this.sessions = sessions;
+    creditRetries = new CreditRetries(context);
+  }
+
+  CreditRetries getCreditRetries() {
+    return creditRetries;
   }
 
   /** Returns the number of requests that are queued, or await a leader's result. */
@@ -36,7 +42,9 @@ public final class BatchPool {
 
   PendingBatch acquireBatch(int shard, long tick) {
     PendingBatch batch =
-        freeBatches.isEmpty() ? new PendingBatch(context, sessions) : freeBatches.removeLast();
+        freeBatches.isEmpty()
+            ? new PendingBatch(context, sessions, creditRetries)
+            : freeBatches.removeLast();
     batch.reset(shard, tick);
     return batch;
   }

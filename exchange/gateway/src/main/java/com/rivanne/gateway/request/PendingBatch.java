@@ -28,7 +28,8 @@ final class PendingBatch {
   private final ByteWriter records = new ByteWriter();
   private final SessionTable sessions;
   private final LoopContext context;
-  // For each request, the slot of its session or ANSWERED, and its sequence.
+  private final CreditRetries creditRetries;
+  // For each request, its firm above the slot of its session, or ANSWERED; and its sequence.
   private long[] senders = new long[2 * INITIAL_CAPACITY];
   private int shard;
   private long creationTick;
@@ -41,7 +42,8 @@ final class PendingBatch {
   private boolean abandoned;
   private boolean possiblyApplied;
 
-  PendingBatch(LoopContext context, SessionTable sessions) {
+  PendingBatch(LoopContext context, SessionTable sessions, CreditRetries creditRetries) {
+    this.creditRetries = creditRetries;
     this.context = context;
     this.sessions = sessions;
   }
@@ -100,7 +102,7 @@ final class PendingBatch {
       senders = Arrays.copyOf(senders, 2 * offset);
     }
     request.writeToBatch(records);
-    senders[offset] = session.getSlot();
+    senders[offset] = ((long) request.getRequest().getFirm() << Integer.SIZE) | session.getSlot();
     senders[offset + 1] = request.getSequence();
     sessions.addRequestCount(session.getSlot(), shard, 1);
   }
@@ -127,6 +129,9 @@ final class PendingBatch {
     int offset = 2 * index;
     int slot = (int) senders[offset];
     long sequence = senders[offset + 1];
+    if (reason == Reason.CREDIT_PENDING) {
+      creditRetries.addRequest(slot, shard, sequence, (int) (senders[offset] >>> Integer.SIZE));
+    }
     senders[offset] = ANSWERED;
     Reason sentReason = reason;
     if (reason != Reason.NONE) {

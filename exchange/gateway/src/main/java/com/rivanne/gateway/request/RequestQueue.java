@@ -81,6 +81,11 @@ public final class RequestQueue {
     sendTask = new DeferredTask(context.loop(), this::sendBatches);
   }
 
+  /** Returns whether the request repeats one that waits for credit, and so needs no permit. */
+  public boolean takeCreditRetry(Session session, long sequence, int firm) {
+    return pool.getCreditRetries().takeRequest(session.getSlot(), shard, sequence, firm);
+  }
+
   /** Queues {@code request} and returns {@link Reason#NONE}, or returns why it is refused. */
   public Reason offerRequest(Session session, RequestRecord request) {
     CredentialUsage usage = session.getUsage();
