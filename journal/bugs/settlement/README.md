@@ -7,3 +7,4 @@
 - [Three leads about the majority of seal reports](seal-quorum-leads.md)
 - [A diverged replica's fills settled, or stopped the ledger](settlement-on-a-majority.md)
 - [Settlement counted the configured replicas, not the voters](settlement-quorum-of-voters.md)
+- [A report that was lost before a day close stopped all credit counts](credit-counts-stop.md)

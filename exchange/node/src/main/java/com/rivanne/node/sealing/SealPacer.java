@@ -1,6 +1,7 @@
 package com.rivanne.node.sealing;
 
 import com.rivanne.cluster.credit.CreditCount;
+import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class SealPacer {
   static final long GRACE_PERIOD_NS = 3 * ShardEpochs.EPOCH_DURATION_NS;
 
+  private static final long COUNT_REPEAT_INTERVAL_NS = 10 * ShardEpochs.EPOCH_DURATION_NS;
+
   private final SealableShard shard;
   private final EventLoop loop;
   private boolean hasOrigin;
@@ -38,6 +41,7 @@ final class SealPacer {
   private VenueState proposedVenue = VenueState.INITIAL;
   private long proposedCountTerm;
   private long proposedCountId;
+  private long proposedCountTimeNs;
   private boolean checkingRollback;
 
   SealPacer(SealableShard shard, EventLoop loop) {
@@ -110,16 +114,27 @@ final class SealPacer {
     }
   }
 
-  /** Every cut repeats the count until the ledger has all reports. An earlier one is stale. */
+  /**
+   * Every cut repeats the count until the ledger has all reports. A repeat or an earlier count is
+   * probably stale. But if it keeps coming and the shard has no report for it, as after the close
+   * of a day, the ledger still waits for one.
+   */
   private void proposeCountIfDue(@Nullable CreditCount count) {
     Replica replica = shard.getReplica();
-    if (count != null
-        && replica.isLeader()
-        && (count.id() > proposedCountId
-            || (count.id() == proposedCountId && proposedCountTerm != replica.getTerm()))
-        && shard.proposeCreditCount(count)) {
+    ExposureReport report = shard.getExposureReport();
+    if (count == null || !replica.isLeader()) {
+      return;
+    }
+    boolean isNew =
+        count.id() > proposedCountId
+            || (count.id() == proposedCountId && proposedCountTerm != replica.getTerm());
+    boolean isUnanswered =
+        loop.getTimeNs() - proposedCountTimeNs >= COUNT_REPEAT_INTERVAL_NS
+            && (report == null || report.countId() != count.id());
+    if ((isNew || isUnanswered) && shard.proposeCreditCount(count)) {
       proposedCountTerm = replica.getTerm();
       proposedCountId = count.id();
+      proposedCountTimeNs = loop.getTimeNs();
     }
   }
 

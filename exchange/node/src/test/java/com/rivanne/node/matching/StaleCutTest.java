@@ -4,6 +4,7 @@ import static com.rivanne.node.matching.MatchingRoleTest.CLUSTER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.node.sealing.SealableShard;
@@ -27,6 +28,7 @@ class StaleCutTest {
   private final Replica replica = new ScriptedReplica(matchingHost);
   private final ShardEpochs epochs = new ShardEpochs();
   private final List<DaySchedule> proposedSchedules = new ArrayList<>();
+  private final List<Long> proposedCountIds = new ArrayList<>();
   private final List<SettlementMessage> replies = new ArrayList<>();
   private final Cut lostLeaderCut =
       new Cut(6, 5, false, new DaySchedule(1, 105, 0), 7, VenueState.INITIAL, null);
@@ -66,6 +68,18 @@ class StaleCutTest {
     assertThat(proposedSchedules).containsOnly(DaySchedule.NONE);
   }
 
+  @Test
+  void shouldProposeACountAgainWhileTheLedgerRepeatsItAndTheShardHasNoReport() {
+    CreditCount count = CreditCount.createFirst(9);
+    Cut cut = new Cut(6, 4, false, DaySchedule.NONE, 1_000_001, VenueState.INITIAL, count);
+
+    for (int repeat = 0; repeat < 15; repeat++) {
+      sendOnNewConnection(cut);
+    }
+
+    assertThat(proposedCountIds).containsExactly(9L, 9L);
+  }
+
   private void sendOnNewConnection(Cut cut) {
     var loop = ledgerHost.getEventLoop(0);
     var endpoint = CLUSTER.getEndpoint(0, 0, ServiceId.SETTLEMENT);
@@ -86,6 +100,11 @@ class StaleCutTest {
     @Override
     public ShardEpochs getEpochs() {
       return epochs;
+    }
+
+    @Override
+    public boolean proposeCreditCount(CreditCount count) {
+      return proposedCountIds.add(count.id());
     }
 
     @Override
