@@ -1,57 +1,69 @@
 /*
  * The counts of one firm's exposure, between the shards and the ledger's leader.
  * testing/models/README.md maps the steps to classes. Leader changes and stale cuts are unlimited.
- * Only shard 0 asks for reservations.
+ * Only shard 0 gets grants.
  */
 
 #include "include/common.pml"
 
 #define SHARDS 2
-#ifndef LIMIT
-#define LIMIT 3
-#endif
-#define CAP 1
-#define LARGE_ORDER (CAP + 2)
+#define LIMIT 4
+#define CAP (LIMIT / SHARDS)
+#define GRANT 2
+#define UNCHANGED_CAP (CAP + 1)
 
 /* Guards. */
-mtype = { shard_cap, lower_report, published_excess, report_receipt, fitting_grants };
+mtype = { shard_cap, lower_report, fitting_caps, held_renewal, report_receipt, fitting_grants, reported_grants };
 
 /* Properties. */
-hidden byte within_bound;
+hidden byte within_limit;
 
-/* The shards' committed state: ShardCredit and Reservations. A level of 0 is none. */
-short exposure[SHARDS];
-short reported[SHARDS];
-short ceiling[SHARDS] = CAP;
-short requested_level[SHARDS];
-short granted_level[SHARDS];
+/* The shards' committed state: CreditCeilings, and the Reservation of shard 0. */
+byte exposure[SHARDS];
+byte reported[SHARDS];
+byte ceiling[SHARDS] = CAP;
+byte cap[SHARDS] = CAP;
 bool is_report_full[SHARDS];
+byte granted_value;
+byte used_value;
+byte reported_grant;
 
 /* The count that the cuts repeat, and one of an earlier cut. */
 #define CURRENT 0
 #define STALE 1
 typedef Count {
   bool has_receipts;
-  bool is_over_limit;
-  byte granted_shards;
+  bool has_grant;
+  byte new_cap;
   byte named_shards; /* Whose latest report the receipt names. */
   byte applied_shards /* Whose latest report answers this count. */
 };
 Count counts[2];
 
-/* The ledger's leader: CreditCounter. */
+/* The ledger's leader: CreditCounter and CreditAllocator. */
 byte collected_shards;
 byte unchanged_shards; /* Whose latest report is the collected one. */
-short collected[SHARDS];
-short collected_request[SHARDS];
+byte collected_total;
+byte published_cap = CAP;
 
-hidden short counted, next_report, total, is_confirmed, shard_index;
+hidden short counted, next_report, next_ceiling, is_confirmed, renews_cap, fitting_cap;
 
 inline accept_order(shard) {
   d_step {
     GUARD(shard_cap, exposure[shard] < ceiling[shard]) ->
     exposure[shard]++;
-    CHECK(within_bound, exposure[0] + exposure[1] <= LIMIT + SHARDS * CAP)
+    CHECK(within_limit, exposure[0] + exposure[1] <= LIMIT)
+  }
+}
+
+inline use_grant() {
+  d_step {
+    granted_value > 0 ->
+    granted_value--;
+    used_value++;
+    ceiling[0]++;
+    exposure[0]++;
+    CHECK(within_limit, exposure[0] + exposure[1] <= LIMIT)
   }
 }
 
@@ -60,34 +72,43 @@ inline lower_exposure(shard) {
   d_step { exposure[shard] > 0 -> exposure[shard]-- }
 }
 
-inline drop_grant(shard) {
-  d_step { granted_level[shard] > 0 -> granted_level[shard] = 0 }
+inline release_grant() {
+  d_step { granted_value > 0 -> granted_value = 0 }
 }
 
-/* ShardCredit.applyCount. The shard knows only whether the total is over the limit, and may omit any change. */
-inline apply_count(shard, count, has_refused_order, omits_change) {
+/* CreditCeilings.applyCount. A shard without a reservation and with the configured cap may omit a change. */
+inline apply_count(shard, count, omits_change) {
   d_step {
     !CONTAINS(counts[count].applied_shards, shard) ->
     is_confirmed =
       counts[count].has_receipts && GUARD(report_receipt, CONTAINS(counts[count].named_shards, shard));
+    renews_cap =
+      is_confirmed && !is_report_full[shard] && GUARD(held_renewal, counts[count].new_cap == UNCHANGED_CAP);
     if
-    :: is_confirmed && CONTAINS(counts[count].granted_shards, shard) && requested_level[shard] > 0 ->
-       granted_level[shard] = requested_level[shard]
+    :: is_confirmed && counts[count].new_cap != UNCHANGED_CAP -> cap[shard] = counts[count].new_cap
+    :: is_confirmed && counts[count].new_cap == UNCHANGED_CAP && is_report_full[shard] -> cap[shard] = CAP
     :: else
     fi;
-    counted = MAX(reported[shard], granted_level[shard]);
-    next_report = MAX((omits_change && is_confirmed -> reported[shard] : exposure[shard]), granted_level[shard]);
+    counted = reported[shard];
+    next_report = exposure[shard];
     if
-    :: is_confirmed && counts[count].is_over_limit && HAS_GUARD(published_excess) ->
-       ceiling[shard] = counted - 1
-    :: is_confirmed && !(counts[count].is_over_limit && HAS_GUARD(published_excess)) ->
-       ceiling[shard] = counted + CAP
+    :: omits_change && renews_cap && cap[shard] == CAP && exposure[shard] <= reported[shard] + 1 &&
+       (shard != 0 || granted_value + used_value + counts[count].has_grant == 0) ->
+       next_report = reported[shard]
     :: else
     fi;
-    ceiling[shard] = MIN(ceiling[shard], (HAS_GUARD(lower_report) -> next_report + CAP : ceiling[shard]));
+    if
+    :: shard == 0 ->
+       granted_value = (is_confirmed && counts[count].has_grant -> GRANT : granted_value);
+       counted = counted + used_value;
+       used_value = 0;
+       reported_grant = (HAS_GUARD(reported_grants) -> granted_value : 0)
+    :: else
+    fi;
+    next_ceiling = (is_confirmed -> counted : next_report);
+    next_ceiling = (HAS_GUARD(lower_report) -> MIN(next_ceiling, next_report) : next_ceiling) + cap[shard];
+    ceiling[shard] = (renews_cap -> next_ceiling : MIN(next_ceiling, ceiling[shard]));
     reported[shard] = next_report;
-    requested_level[shard] =
-      (has_refused_order && granted_level[shard] == 0 -> exposure[shard] + LARGE_ORDER : 0);
     is_report_full[shard] = !is_confirmed;
     unchanged_shards = unchanged_shards & ~BIT(shard);
     counts[CURRENT].named_shards = counts[CURRENT].named_shards & ~BIT(shard);
@@ -102,8 +123,7 @@ inline collect_report(shard) {
   d_step {
     CONTAINS(counts[CURRENT].applied_shards & ~collected_shards, shard) &&
     is_report_full[shard] != counts[CURRENT].has_receipts ->
-    collected[shard] = reported[shard];
-    collected_request[shard] = (requested_level[shard] > 0 -> LARGE_ORDER : 0);
+    collected_total = collected_total + reported[shard] + (shard == 0 -> reported_grant : 0);
     collected_shards = collected_shards | BIT(shard);
     unchanged_shards = unchanged_shards | BIT(shard)
   }
@@ -114,63 +134,57 @@ inline end_count(delays_cut) {
   if
   :: delays_cut ->
      counts[STALE].has_receipts = counts[CURRENT].has_receipts;
-     counts[STALE].is_over_limit = counts[CURRENT].is_over_limit;
-     counts[STALE].granted_shards = counts[CURRENT].granted_shards;
+     counts[STALE].has_grant = counts[CURRENT].has_grant;
+     counts[STALE].new_cap = counts[CURRENT].new_cap;
      counts[STALE].named_shards = counts[CURRENT].named_shards;
      counts[STALE].applied_shards = counts[CURRENT].applied_shards
   :: else
   fi;
   counts[CURRENT].has_receipts = false;
-  counts[CURRENT].is_over_limit = false;
-  counts[CURRENT].granted_shards = 0;
+  counts[CURRENT].has_grant = false;
+  counts[CURRENT].new_cap = 0;
   counts[CURRENT].named_shards = 0;
   counts[CURRENT].applied_shards = 0
 }
 
 inline forget_reports() {
-  for (shard_index : 0 .. SHARDS - 1) {
-    collected[shard_index] = 0;
-    collected_request[shard_index] = 0
-  }
+  collected_total = 0;
   collected_shards = 0;
   unchanged_shards = 0
 }
 
-/* CreditCounter.startNextCount. */
-inline start_next_count(delays_cut) {
+/* CreditAllocator.createCount. It picks the highest cap that fits, or 0 for an order that waits. */
+inline start_next_count(delays_cut, has_request) {
   d_step {
     collected_shards == BIT(SHARDS) - 1 ->
+    is_confirmed = counts[CURRENT].has_receipts;
     end_count(delays_cut);
-    total = collected[0] + collected[1];
-    for (shard_index : 0 .. SHARDS - 1) {
-      if
-      :: collected_request[shard_index] > 0 &&
-         GUARD(fitting_grants, total + collected_request[shard_index] <= LIMIT) ->
-         total = total + collected_request[shard_index];
-         counts[CURRENT].granted_shards = counts[CURRENT].granted_shards | BIT(shard_index)
-      :: else
-      fi
-    }
+    counts[CURRENT].has_grant =
+      has_request && is_confirmed &&
+      collected_total + GRANT + (HAS_GUARD(fitting_grants) -> SHARDS * published_cap : 0) <= LIMIT;
+    fitting_cap = (LIMIT - collected_total - counts[CURRENT].has_grant * GRANT) / SHARDS;
+    fitting_cap = (has_request && !counts[CURRENT].has_grant -> 0 : MAX(0, fitting_cap));
+    fitting_cap = (HAS_GUARD(fitting_caps) -> fitting_cap : published_cap);
+    counts[CURRENT].new_cap = (fitting_cap == published_cap -> UNCHANGED_CAP : fitting_cap);
+    published_cap = fitting_cap;
     counts[CURRENT].has_receipts = true;
-    counts[CURRENT].is_over_limit = total > LIMIT;
     counts[CURRENT].named_shards = unchanged_shards;
     forget_reports()
   }
 }
 
 inline replace_counter(delays_cut) {
-  d_step { end_count(delays_cut); forget_reports() }
+  d_step { end_count(delays_cut); forget_reports(); published_cap = CAP }
 }
 
 inline run_shard(shard) {
   if
   :: accept_order(shard)
   :: lower_exposure(shard)
-  :: drop_grant(shard)
-  :: apply_count(shard, CURRENT, false, false)
-  :: apply_count(shard, CURRENT, false, true)
-  :: apply_count(shard, STALE, false, false)
-  :: apply_count(shard, STALE, false, true)
+  :: apply_count(shard, CURRENT, false)
+  :: apply_count(shard, CURRENT, true)
+  :: apply_count(shard, STALE, false)
+  :: apply_count(shard, STALE, true)
   :: collect_report(shard)
   fi
 }
@@ -181,9 +195,12 @@ active proctype Venue() {
        if
        :: run_shard(0)
        :: run_shard(1)
-       :: apply_count(0, CURRENT, true, false)
-       :: start_next_count(false)
-       :: start_next_count(true)
+       :: use_grant()
+       :: release_grant()
+       :: start_next_count(false, false)
+       :: start_next_count(false, true)
+       :: start_next_count(true, false)
+       :: start_next_count(true, true)
        :: replace_counter(false)
        :: replace_counter(true)
        fi;

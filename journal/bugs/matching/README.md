@@ -15,3 +15,8 @@
 - [Checkpoints, backups, price levels and starts outside the heap limit](uncounted-heap.md)
 - [Value limits ignored self-trade prevention](value-limit-and-self-trades.md)
 - [A rejected request cancelled orders outside a band](rejected-request-cancels-orders.md)
+- [The shards together accepted several times a credit limit](credit-limit-exceeded.md)
+- [Orders that fitted were finally rejected as `credit_limit`](false-credit-rejections.md)
+- [Value limits and credit limits valued an order differently](order-valuation.md)
+- [An exposure that had reached 2^60 units stayed there](saturated-exposure.md)
+- [Individual limits of many firms exceeded a frame](limits-exceed-a-frame.md)

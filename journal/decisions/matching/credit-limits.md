@@ -1,5 +1,7 @@
 # Credit limits across shards
 
+This describes cluster version 5. Version 6 [takes the caps out of the remaining credit](../../bugs/matching/credit-limit-exceeded.md), and [rejects only by a current count](../../bugs/matching/false-credit-rejections.md).
+
 ## Problem
 
 A firm that was limited to 10,000 an order bought 2,000,000 in a second. A limit on its exposure spans all shards, must include open

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -47,11 +48,14 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
 
   // The last epoch that can have fills from before cluster version 5.
   private long upgradeEpoch;
+  private boolean hasVersion6Rules;
+  // The price at which the order that is being added was checked, or NONE if it rested before.
+  private long admittedPrice = Prices.NONE;
 
-  ExposureTracker(Markets markets, ShardEpochs epochs) {
+  ExposureTracker(Markets markets, ShardEpochs epochs, LongSupplier clockUs) {
     this.markets = markets;
     orders = markets.getOrders();
-    credit = new ShardCredit(epochs);
+    credit = new ShardCredit(epochs, clockUs);
     table = credit.getTable();
     tradedValues = credit.getTradedValues();
   }
@@ -61,6 +65,18 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
     return Limits.isValidNotional(price, quantity) || price < SATURATED / quantity
         ? price * quantity
         : SATURATED;
+  }
+
+  void setRules(ShardRules rules) {
+    hasVersion6Rules = rules.hasVersion6Rules();
+    if (hasVersion6Rules) {
+      credit.enableVersion6(this);
+    }
+  }
+
+  /** Makes the next order that enters an auction count at {@code price}. */
+  void setAdmittedPrice(long price) {
+    admittedPrice = price;
   }
 
   ShardCredit getCredit() {
@@ -175,7 +191,7 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
   }
 
   long estimateHeapBytes() {
-    return tradedValues.estimateHeapBytes() + table.estimateHeapBytes();
+    return credit.estimateHeapBytes();
   }
 
   /** Returns an encoder of this class's own state that any thread may run. */
@@ -207,6 +223,7 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
 
   @Override
   public void addOrders(BitSet firms) {
+    admittedPrice = Prices.NONE;
     visitOrders(firms, order -> addOrder(order, markets.getBook(orders.getInstrumentId(order))));
   }
 
@@ -227,6 +244,12 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
     int instrumentId = orders.getInstrumentId(order);
     long price = orders.getPrice(order);
     long referencePrice = markets.getMarket(instrumentId).getPrices().getReferencePrice();
+    if (hasVersion6Rules) {
+      // A saturated value could not be taken back in parts.
+      long maxPrice = SATURATED / orders.getRemainingQuantity(order) - 1;
+      referencePrice =
+          Math.min(maxPrice, admittedPrice == Prices.NONE ? referencePrice : admittedPrice);
+    }
     if (referencePrice <= price || (price != Prices.NONE && orders.getSide(order) == Side.BUY)) {
       removeAuctionPrice(order);
       return price;

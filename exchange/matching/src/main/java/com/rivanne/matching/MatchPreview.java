@@ -79,6 +79,38 @@ final class MatchPreview {
     return limitPrice != bandLimitPrice && book.canTrade(request.getSide(), bandLimitPrice);
   }
 
+  /** Returns whether {@code request} may trade, and crosses an order that is outside a range. */
+  boolean crossesBeyondRanges(OrderRequest request, OrderBook book) {
+    Side side = request.getSide();
+    return isStoppedByRange(request, book)
+        && findTradableQuantity(request, book) > 0
+        && book.canFill(side, bandLimitPrice, book.sumTradableQuantity(side, limitPrice) + 1);
+  }
+
+  /** Returns the highest price of the fills that a sell or a market buy would get, or 0. */
+  long findExactFillPrice(OrderRequest request, OrderBook book) {
+    long quantity = canTrade(request, book) ? findTradableQuantity(request, book) : 0;
+    if (quantity <= 0) {
+      return 0;
+    }
+    if (request.getSelfTradePrevention() != SelfTradePrevention.NONE) {
+      boolean isKilled = scanOrders(request, book, quantity) > 0 && request.isFillOrKill();
+      return isKilled ? 0 : highestPrice;
+    }
+    return request.getSide() == Side.SELL
+        ? book.getBestPrice(Side.BUY)
+        : findLastOfferPrice(book, quantity);
+  }
+
+  /** As {@link #findExactFillPrice}, if the instrument had no volatility ranges. */
+  long findFillPriceWithoutRanges(OrderRequest request, OrderBook book) {
+    long restrictedPrice = limitPrice;
+    limitPrice = bandLimitPrice;
+    long price = findExactFillPrice(request, book);
+    limitPrice = restrictedPrice;
+    return price;
+  }
+
   /** Returns whether {@code request} is a market order that could rest in an auction. */
   boolean mayRestAsMarketOrder(OrderRequest request, OrderBook book) {
     return request.getOrderType() == OrderType.MARKET
@@ -202,6 +234,27 @@ final class MatchPreview {
     long permittedQuantity = book.sumTradableQuantity(Side.BUY, maxPrice);
     return permittedQuantity < request.getQuantity()
         && permittedQuantity < book.sumTradableQuantity(Side.BUY, limitPrice);
+  }
+
+  /** Bisects the prices, so that a rejected order does not walk a deep book. */
+  private long findLastOfferPrice(OrderBook book, long quantity) {
+    long lowPrice = book.getBestPrice(Side.SELL);
+    if (book.canFill(Side.BUY, lowPrice, quantity)) {
+      return lowPrice;
+    }
+    long filledQuantity =
+        book.canFill(Side.BUY, limitPrice, quantity)
+            ? quantity
+            : book.sumTradableQuantity(Side.BUY, limitPrice);
+    for (long highPrice = limitPrice; lowPrice < highPrice; ) {
+      long price = (lowPrice + highPrice) >>> 1;
+      if (book.canFill(Side.BUY, price, filledQuantity)) {
+        highPrice = price;
+      } else {
+        lowPrice = price + 1;
+      }
+    }
+    return lowPrice;
   }
 
   private boolean reachOffers(long price, long quantity) {

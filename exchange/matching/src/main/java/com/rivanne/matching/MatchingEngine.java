@@ -39,6 +39,7 @@ final class MatchingEngine {
   private final OrderControls controls;
   private final Auctions auctions;
   private final ExposureTracker exposures;
+  private final OrderValuer valuer;
   private final CreditChecker creditChecker;
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private boolean scanLimitEnabled;
@@ -58,14 +59,15 @@ final class MatchingEngine {
     this.epochs = epochs;
     this.queries = queries;
 
-    exposures = new ExposureTracker(markets, epochs);
+    exposures = new ExposureTracker(markets, epochs, history::getTimeUs);
     canceller = new OrderCanceller(markets, history, queries, exposures);
     bulkCanceller = new BulkCanceller(markets, history, canceller);
     preview = new MatchPreview(markets);
     trades = new TradeRecorder(orders, history, epochs, exposures);
-    creditChecker = new CreditChecker(markets, preview, exposures);
+    valuer = new OrderValuer(markets, preview, exposures);
+    creditChecker = new CreditChecker(markets, valuer, exposures);
     selfTradeGuard = new SelfTradeGuard(preview, canceller);
-    riskChecker = new RiskChecker(preview, markets);
+    riskChecker = new RiskChecker(valuer);
     controls = new OrderControls(markets, preview, riskChecker, canceller);
     var effects = new ShardAuctionEffects(markets, trades, canceller, exposures);
     auctions =
@@ -74,6 +76,8 @@ final class MatchingEngine {
 
   void setRules(ShardRules rules) {
     preview.setRules(rules);
+    valuer.setRules(rules);
+    exposures.setRules(rules);
     controls.setRules(rules);
     scanLimitEnabled = rules.hasVersion4Rules();
   }

@@ -5,15 +5,11 @@ import com.rivanne.cluster.control.FirmValues;
 import com.rivanne.cluster.control.ShardControls;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.OrderRequest;
-import com.rivanne.protocol.OrderType;
-import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.Side;
 
 /** Checks new orders and replaces against their firms' controls. Owned by the shard's loop. */
 final class RiskChecker {
-  private final MatchPreview preview;
-  private final Markets markets;
+  private final OrderValuer valuer;
   private FirmValues blockedFirms = FirmValues.EMPTY;
   private FirmValues maxQuantities = FirmValues.EMPTY;
   private FirmValues maxValues = FirmValues.EMPTY;
@@ -22,9 +18,8 @@ final class RiskChecker {
   private long lowestMaxValue;
   private boolean active;
 
-  RiskChecker(MatchPreview preview, Markets markets) {
-    this.markets = markets;
-    this.preview = preview;
+  RiskChecker(OrderValuer valuer) {
+    this.valuer = valuer;
   }
 
   void setControls(ShardControls controls) {
@@ -52,34 +47,11 @@ final class RiskChecker {
     if (maxQuantity != 0 && request.getQuantity() > maxQuantity) {
       return Reason.FIRM_QUANTITY_LIMIT;
     }
-    if (request.getOrderType() == OrderType.LIMIT
-        && (request.getSide() == Side.BUY || !preview.canTrade(request, book))
+    if (valuer.hasLimitPrice(request, book)
         && request.getPrice() * request.getQuantity() <= lowestMaxValue) {
       return Reason.NONE;
     }
     long maxValue = maxValues.getValue(firm);
-    if (maxValue != 0 && preview.mayRestAsMarketOrder(request, book)) {
-      long referencePrice =
-          markets.getMarket(request.getInstrumentId()).getPrices().getReferencePrice();
-      // Ranges without a reference are inactive.
-      if (referencePrice == Prices.NONE && book.isCollecting()) {
-        return Reason.NO_REFERENCE_PRICE;
-      }
-      if (referencePrice > maxValue / request.getQuantity()) {
-        return Reason.FIRM_VALUE_LIMIT;
-      }
-    }
-    return maxValue != 0 && exceedsPrice(request, book, maxValue / request.getQuantity())
-        ? Reason.FIRM_VALUE_LIMIT
-        : Reason.NONE;
-  }
-
-  /** An order is valued at its limit or at the highest price at which it would trade. */
-  private boolean exceedsPrice(OrderRequest request, OrderBook book, long maxPrice) {
-    if (request.getOrderType() == OrderType.LIMIT
-        && (request.getPrice() > maxPrice || request.getSide() == Side.BUY)) {
-      return request.getPrice() > maxPrice;
-    }
-    return preview.tradesAbove(request, book, maxPrice);
+    return maxValue == 0 ? Reason.NONE : valuer.checkValue(request, book, maxValue);
   }
 }

@@ -43,8 +43,9 @@ import java.util.List;
  *       | 18 referenceRejection
  *       | 19 flags:u8 fillEpoch:varint rows
  *       | 20 bustTrade bustedFill
- *       | 21 creditCount
+ *       | 21 creditCount of cluster version 5
  *       | 22 venueState
+ *       | 23 creditCount
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -86,8 +87,9 @@ public final class ShardEntries {
     REJECTION,
     REQUEST_ROWS,
     BUST,
-    CREDIT_COUNT,
-    VENUE_STATE
+    LEGACY_CREDIT_COUNT,
+    VENUE_STATE,
+    CREDIT_COUNT
   }
 
   private ShardEntries() {}
@@ -263,9 +265,9 @@ public final class ShardEntries {
     return entry.toByteArray();
   }
 
-  /** Encodes a count that has no other shard's receipt. Needs cluster version 5. */
+  /** Encodes a count that has no other shard's receipt. Needs cluster version 6. */
   public static byte[] encodeCreditCount(CreditCount count) {
-    ByteWriter entry = beginEntry(Type.CREDIT_COUNT, count.totals().length);
+    ByteWriter entry = beginEntry(Type.CREDIT_COUNT, count.caps().length);
     count.writeTo(entry);
     return entry.toByteArray();
   }

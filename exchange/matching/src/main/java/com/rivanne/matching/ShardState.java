@@ -255,6 +255,7 @@ public final class ShardState {
           return false;
         }
       }
+      case LEGACY_CREDIT_COUNT -> applyLegacyCreditCount(entry);
       case CREDIT_COUNT -> shard.applyCreditCount(CreditCount.readFrom(entry));
       case COMMAND -> {
         if (!shard.commands.applyCommand(entry)) {
@@ -309,6 +310,10 @@ public final class ShardState {
     }
     shard.fillLocator.takeSampleIfDue(shard.getRules());
     return true;
+  }
+
+  private void applyLegacyCreditCount(ByteReader entry) {
+    shard.digest.addTotal(getCredit().applyLegacyCount(entry, shard.days.getOpenDay()));
   }
 
   private void raiseVersionWithKey(ByteReader entry, TransactTimes transactTimes) {

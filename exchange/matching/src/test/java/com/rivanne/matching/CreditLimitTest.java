@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
+import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
 import com.rivanne.protocol.AuctionType;
@@ -26,20 +27,22 @@ import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.TimeInForce;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CreditLimitTest {
   private static final FirmSet FIRM = FirmSet.of(1);
-  private static final long DEFAULT_CAP = 0;
+  // A cap counts as at most the limit.
+  private static final long FULL_CAP = CreditLimits.MAX_LIMIT;
 
   private final CreditVenue venue = new CreditVenue(3);
   private final TestShard shard = venue.getShard(0);
 
   @Test
   void shouldAcceptUpToTheLimitOnOneShardWithoutACount() {
-    venue.setGrossLimit(1000, DEFAULT_CAP);
+    venue.setGrossLimit(1000, FULL_CAP);
 
     assertThat(submitAll(createBuy("a", 6, 100), createSell("b", 2, 200), createBuy("c", 1, 1)))
         .containsExactly(NONE, NONE, CREDIT_LIMIT);
@@ -47,16 +50,16 @@ class CreditLimitTest {
   }
 
   @Test
-  void shouldRejectExactlyAtTheLimitOnAnotherShardAfterTwoCounts() {
-    venue.setGrossLimit(1000, DEFAULT_CAP);
+  void shouldRejectExactlyAtTheLimitOnAnotherShard() {
+    venue.setGrossLimit(1000, FULL_CAP);
     venue.submitRequest(1, createBuy("a", 6, 100));
     venue.runCounts(2);
 
-    assertThat(submitAll(createBuy("b", 401, 1), createBuy("c", 400, 1)))
+    assertThat(decideAll(createBuy("b", 401, 1), createBuy("c", 400, 1)))
         .containsExactly(CREDIT_LIMIT, NONE);
     venue.submitRequest(1, createCancel("x", "a"));
     venue.runCounts(2);
-    assertThat(submitAll(createBuy("b", 401, 1), createBuy("d", 600, 1)))
+    assertThat(decideAll(createBuy("b", 401, 1), createBuy("d", 600, 1)))
         .containsExactly(CREDIT_LIMIT, NONE);
   }
 
@@ -97,7 +100,7 @@ class CreditLimitTest {
     shards.forEach(index -> venue.submitRequest(index, createBuy("a", 400, 1)));
     venue.runCounts(2);
 
-    assertThat(shards.stream().map(index -> venue.submitRequest(index, createBuy("a", 400, 1))))
+    assertThat(shards.stream().map(index -> venue.submitUntilFinal(index, createBuy("a", 400, 1))))
         .containsExactly(NONE, NONE, CREDIT_LIMIT);
   }
 
@@ -106,7 +109,7 @@ class CreditLimitTest {
     venue.setGrossLimit(1000, 10);
     venue.submitRequest(0, createBuy("a", 900, 1));
     venue.runCounts(3);
-    assertThat(venue.getCounter().describeFirm(1).gross()).isEqualTo(900);
+    assertThat(venue.submitUntilFinal(1, createBuy("b", 1000, 1))).isEqualTo(CREDIT_PENDING);
 
     venue.runCounts(20);
 
@@ -123,9 +126,7 @@ class CreditLimitTest {
     assertThat(submitAll(sell)).containsExactly(CREDIT_PENDING);
     venue.runCounts(2);
 
-    assertThat(submitAll(buy, sell)).containsExactly(NONE, CREDIT_PENDING);
-    venue.runCounts(2);
-    assertThat(submitAll(sell)).containsExactly(NONE);
+    assertThat(submitAll(buy, sell)).containsExactly(NONE, NONE);
   }
 
   @Test
@@ -209,7 +210,7 @@ class CreditLimitTest {
   void shouldTrackEachFirmOfSeveralPagesSeparately() {
     int firmCount = 25_000;
     shard.applyCommand(new ExtendListing(new Listing(firmCount, List.of()), true));
-    venue.setLimits(ClusterConfig.ALL_FIRMS, 1_000_000, 2_000_000, DEFAULT_CAP);
+    venue.setLimits(ClusterConfig.ALL_FIRMS, 1_000_000, 2_000_000, FULL_CAP);
     submitAll(
         IntStream.rangeClosed(1, firmCount)
             .mapToObj(firm -> createBuy("a", firm, 1).setFirm(firm))
@@ -225,7 +226,7 @@ class CreditLimitTest {
 
   @Test
   void shouldOffsetPurchasesBySalesOnAnotherShardButNotByOpenSells() {
-    venue.setLimits(FIRM, UNCHANGED, 1000, DEFAULT_CAP);
+    venue.setLimits(FIRM, UNCHANGED, 1000, FULL_CAP);
     venue.submitRequest(1, createSell("s", 9, 100));
     venue.submitRequest(1, createBuy("other", 4, 100).setFirm(2));
     venue.runCounts(2);
@@ -240,22 +241,22 @@ class CreditLimitTest {
     submitAll(createSell("o", 3, 100).setFirm(2), createBuy("a", 8, 100), createSell("b", 1, 200));
     shard.restartFromSnapshot();
 
-    venue.setGrossLimit(1100, DEFAULT_CAP);
+    venue.setGrossLimit(1100, FULL_CAP);
 
     assertThat(venue.getCounter().describeFirm(1))
         .isEqualTo(new FirmExposure(1000, 800, -100, 1100, 0));
-    assertThat(venue.submitRequest(1, createBuy("c", 101, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(venue.submitUntilFinal(1, createBuy("c", 101, 1))).isEqualTo(CREDIT_LIMIT);
   }
 
   @Test
   void shouldLetAFirmOverALoweredLimitOnlyReduce() {
-    venue.setGrossLimit(1000, DEFAULT_CAP);
+    venue.setGrossLimit(1000, FULL_CAP);
     submitAll(createBuy("a", 9, 100));
     venue.setGrossLimit(300, UNCHANGED);
 
-    assertThat(venue.submitRequest(1, createBuy("b", 1, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(venue.submitUntilFinal(1, createBuy("b", 1, 1))).isEqualTo(CREDIT_LIMIT);
     assertThat(
-            submitAll(
+            decideAll(
                 createReplace("a", createBuy("up", 9, 101)),
                 createReplace("a", createBuy("fewer", 8, 100)),
                 createReplace("fewer", createBuy("lower", 8, 90)),
@@ -268,7 +269,7 @@ class CreditLimitTest {
 
   @Test
   void shouldAcceptAnythingOnceTheLimitIsLifted() {
-    venue.setLimits(FirmSet.of(1, 2), 100, UNCHANGED, DEFAULT_CAP);
+    venue.setLimits(FirmSet.of(1, 2), 100, UNCHANGED, FULL_CAP);
     submitAll(createBuy("a", 100, 1));
 
     venue.storeLimits(FIRM, 0, UNCHANGED, UNCHANGED);
@@ -279,12 +280,12 @@ class CreditLimitTest {
 
   @Test
   void shouldKeepTheTradedValuesWhileTheLimitIsLifted() {
-    venue.setGrossLimit(1000, DEFAULT_CAP);
+    venue.setGrossLimit(1000, FULL_CAP);
     submitAll(createBuy("a", 3, 100), createSell("o", 2, 100).setFirm(2), createSell("b", 4, 150));
     venue.storeLimits(FIRM, 0, UNCHANGED, UNCHANGED);
     submitAll(createBuy("p", 1, 150).setFirm(2), createCancel("x", "a"));
 
-    venue.setGrossLimit(2000, DEFAULT_CAP);
+    venue.setGrossLimit(2000, FULL_CAP);
 
     assertThat(venue.getCounter().describeFirm(1))
         .isEqualTo(new FirmExposure(800, 50, 400, 2000, 0));
@@ -292,7 +293,7 @@ class CreditLimitTest {
 
   @Test
   void shouldValueMarketOrdersAndCrossingSellsAtTheirHighestFillPrice() {
-    venue.setGrossLimit(1000, DEFAULT_CAP);
+    venue.setGrossLimit(1000, FULL_CAP);
     submitAll(
         createSell("o1", 5, 100).setFirm(2),
         createSell("o2", 50, 200).setFirm(2),
@@ -304,7 +305,7 @@ class CreditLimitTest {
 
   @Test
   void shouldValueAMarketBuyBeyondTheOwnOffersThatItCancels() {
-    venue.setLimits(FIRM, UNCHANGED, 1000, DEFAULT_CAP);
+    venue.setLimits(FIRM, UNCHANGED, 1000, FULL_CAP);
     submitAll(createSell("own", 5, 100), createSell("o", 50, 300).setFirm(2));
     OrderRequest buy =
         createMarketBuy("a", 5).setSelfTradePrevention(SelfTradePrevention.CANCEL_RESTING);
@@ -314,7 +315,7 @@ class CreditLimitTest {
 
   @Test
   void shouldValueAuctionOrdersAtTheReferencePriceUntilTheUncross() {
-    venue.setGrossLimit(1000, DEFAULT_CAP);
+    venue.setGrossLimit(1000, FULL_CAP);
     shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
 
     assertThat(
@@ -334,7 +335,7 @@ class CreditLimitTest {
 
   @Test
   void shouldRejectAMarketOrderInAnAuctionWithoutAReferencePrice() {
-    venue.setGrossLimit(1000, DEFAULT_CAP);
+    venue.setGrossLimit(1000, FULL_CAP);
     shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, Prices.NONE));
 
     assertThat(submitAll(createMarketBuy("m", 2).setTimeInForce(TimeInForce.DAY)))
@@ -360,7 +361,7 @@ class CreditLimitTest {
 
   @Test
   void shouldLimitAFirmThatIsAddedLater() {
-    venue.setLimits(ClusterConfig.ALL_FIRMS, 100, UNCHANGED, DEFAULT_CAP);
+    venue.setLimits(ClusterConfig.ALL_FIRMS, 100, UNCHANGED, FULL_CAP);
 
     shard.applyCommand(new ExtendListing(new Listing(TestShard.FIRM_COUNT + 1, List.of()), true));
 
@@ -369,19 +370,23 @@ class CreditLimitTest {
   }
 
   @Test
-  void shouldBlockAFirmWhoseEarlierTradesWouldOverflowASum() {
+  void shouldBlockAFirmWhoseEarlierPurchasesExceedALong() {
     long price = Limits.MAX_NOTIONAL / Limits.MAX_QUANTITY;
     for (int index = 0; index < 1000; index++) {
       submitAll(
-          createSell("s" + index, Limits.MAX_QUANTITY, price),
+          createSell("s" + index, Limits.MAX_QUANTITY, price).setFirm(2),
           createBuy("b" + index, Limits.MAX_QUANTITY, price));
     }
 
-    venue.setLimits(FIRM, UNCHANGED, 1000, DEFAULT_CAP);
+    venue.setLimits(FIRM, UNCHANGED, 1000, FULL_CAP);
 
     assertThat(venue.getCounter().describeFirm(1).getNet()).isEqualTo(FirmExposure.SATURATED);
     assertThat(submitAll(createBuy("a", 1, 1))).containsExactly(CREDIT_LIMIT);
-    assertThat(venue.submitRequest(1, createBuy("a", 1, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(venue.submitUntilFinal(1, createBuy("a", 1, 1))).isEqualTo(CREDIT_LIMIT);
+  }
+
+  private List<Reason> decideAll(OrderRequest... requests) {
+    return Arrays.stream(requests).map(request -> venue.submitUntilFinal(0, request)).toList();
   }
 
   private List<Reason> submitAll(OrderRequest... requests) {

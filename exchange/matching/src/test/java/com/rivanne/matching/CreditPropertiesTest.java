@@ -60,11 +60,36 @@ class CreditPropertiesTest {
     runFaultyCounts((100L << (seed % 4)) * LARGE_LIMIT_FACTOR, LARGE_LIMIT_FACTOR);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldStayWithinTheLimitWithTheDefaultCap(long seed) {
+    random = new Random(seed);
+    int factor = seed % 2 == 0 ? 1 : LARGE_LIMIT_FACTOR;
+    maxGross *= factor;
+    maxNet *= factor;
+    runFaultyCounts(0, factor);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldDecideAsACentralCounterWithTheDefaultCap(long seed) {
+    random = new Random(seed);
+    venue.setLimits(FirmSet.of(1), maxGross, maxNet, 0);
+
+    for (int step = 0; step < 400; step++) {
+      submitAndCompare(createOrder());
+    }
+    assertThat(reasons).contains(Reason.NONE, Reason.CREDIT_LIMIT);
+  }
+
   private void runFaultyCounts(long cap, int quantityFactor) {
     venue.setLimits(FirmSet.of(1), maxGross, maxNet, cap);
     List<CreditCount> counts = new ArrayList<>();
 
-    for (int step = 0; step < 6000; step++) {
+    // A rejection needs several counts in a row, which the faults make rare.
+    for (int step = 0;
+        step < 6000 || (step < 60_000 && !reasons.contains(Reason.CREDIT_LIMIT));
+        step++) {
       int shard = random.nextInt(SHARD_COUNT);
       int action = random.nextInt(1000);
       if (action < 80) {

@@ -17,6 +17,8 @@ import java.util.stream.LongStream;
 final class CreditVenue {
   private final List<TestShard> shards;
   private CreditCounter counter;
+  private long timeUs;
+  private long countDurationMs = 100;
   private FirmSet exactFirms = FirmSet.EMPTY;
 
   CreditVenue(int shardCount) {
@@ -80,12 +82,35 @@ final class CreditVenue {
 
   void runCounts(int countCount) {
     for (int count = 0; count < countCount; count++) {
+      advanceTimeMs(countDurationMs);
       advanceCount();
       for (int shard = 0; shard < shards.size(); shard++) {
         applyCount(shard, counter.getCount());
         deliverReport(shard);
       }
     }
+  }
+
+  void setCountDurationMs(long durationMs) {
+    countDurationMs = durationMs;
+  }
+
+  /** Sets every shard's time with an entry that has no other effect. */
+  void advanceTimeMs(long durationMs) {
+    timeUs += 1000 * durationMs;
+    byte[] entry = ShardEntries.addTime(ShardEntries.encodeRaiseVersion(1), timeUs);
+    shards.forEach(shard -> shard.applyEntry(entry));
+  }
+
+  static ExposureReport removeRequests(ExposureReport report) {
+    return new ExposureReport(
+        report.countId(),
+        report.digest(),
+        report.tradingDay(),
+        report.full(),
+        report.limits(),
+        report.changes(),
+        new byte[0]);
   }
 
   /** Does what the ledger's leader does before a cut. */

@@ -331,20 +331,9 @@ final class NaiveVenue {
     if (maxQuantity != 0 && request.getQuantity() > maxQuantity) {
       return Reason.FIRM_QUANTITY_LIMIT;
     }
-    long price = request.getPrice();
-    // A band limits the fills of a market order, but rejects a limit order whole.
-    List<Order> crossed =
-        request.getOrderType() == OrderType.LIMIT
-            ? findCounterparties(request)
-            : findCounterpartiesInBand(request);
-    if (maxValue != 0 && request.getOrderType() == OrderType.MARKET && mayJoinAuction(request)) {
-      if (market.referencePrice == Prices.NONE) {
-        return Reason.NO_REFERENCE_PRICE;
-      }
-      price = market.referencePrice;
-    }
-    for (Order resting : selectTradingOrders(request, selectInRanges(crossed))) {
-      price = Math.max(price, resting.terms.getPrice());
+    long price = findValuationPrice(request);
+    if (maxValue != 0 && price == Prices.NONE && market.auction != null) {
+      return Reason.NO_REFERENCE_PRICE;
     }
     if (maxValue != 0 && price * request.getQuantity() > maxValue) {
       return Reason.FIRM_VALUE_LIMIT;
@@ -352,12 +341,48 @@ final class NaiveVenue {
     return pricedThrough && !isReduction(request) ? Reason.PRICE_BAND : Reason.NONE;
   }
 
-  private boolean mayJoinAuction(OrderRequest request) {
+  private long findValuationPrice(OrderRequest request) {
     NaiveMarket market = getMarket(request.getInstrumentId());
-    return market.auction != null
-        || (market.ranges != null
-            && market.referencePrice != Prices.NONE
-            && request.getTimeInForce() == TimeInForce.DAY);
+    boolean isLimit = request.getOrderType() == OrderType.LIMIT;
+    if (isLimit && request.getSide() == Side.BUY) {
+      return request.getPrice();
+    }
+    Order replaced = request.getAction() == Action.REPLACE ? findOriginalOrder(request) : null;
+    if (market.auction != null) {
+      long price =
+          market.referencePrice == Prices.NONE && isLimit
+              ? restingOrders.stream()
+                  .filter(order -> order.key.instrumentId() == request.getInstrumentId())
+                  .filter(order -> order.terms.getSide() == Side.BUY)
+                  .mapToLong(order -> order.terms.getPrice())
+                  .max()
+                  .orElse(Prices.NONE)
+              : market.referencePrice;
+      boolean keepsPrice =
+          replaced != null && request.getQuantity() <= replaced.terms.getQuantity();
+      return Math.max(
+          request.getPrice(), keepsPrice ? Math.min(price, replaced.terms.getPrice()) : price);
+    }
+    // A band limits the fills of a market order, but rejects a limit order whole.
+    List<Order> crossed = isLimit ? findCounterparties(request) : findCounterpartiesInBand(request);
+    List<Order> inRanges = selectInRanges(crossed);
+    boolean mayJoinAuction =
+        request.getTimeInForce() == TimeInForce.DAY
+            && inRanges.size() < crossed.size()
+            && !selectTradingOrders(
+                    new OrderRequest()
+                        .copyFrom(request)
+                        .setSelfTradePrevention(SelfTradePrevention.NONE),
+                    crossed)
+                .isEmpty();
+    long price = request.getPrice();
+    if (mayJoinAuction && selectTradingOrders(request, inRanges).isEmpty()) {
+      price = Math.max(price, market.referencePrice);
+    }
+    for (Order resting : selectTradingOrders(request, mayJoinAuction ? crossed : inRanges)) {
+      price = Math.max(price, resting.terms.getPrice());
+    }
+    return price;
   }
 
   private List<Order> selectInRanges(List<Order> crossed) {

@@ -314,8 +314,8 @@ class TradeBusterTest {
 
   @Test
   void shouldTakeABustedFillOutOfBothFirmsExposures() {
-    shard.applyCommand(new SetCreditLimits(FirmSet.of(1), 1000, 0, 0, 1));
     shard.submitRequests(List.of(createSell("s", 7, 100).setFirm(2), createBuy("b", 10, 100)));
+    shard.applyCommand(new SetCreditLimits(FirmSet.of(1), 1000, 0, 0, 1));
 
     bustFill(1);
     shard.applyCommand(new SetCreditLimits(FirmSet.of(2), 1000, 0, 0, 1));

@@ -1,12 +1,12 @@
 package com.rivanne.settlement;
 
 import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
+import static com.rivanne.cluster.credit.ExposureRows.GROSS;
 import static com.rivanne.cluster.credit.ExposureRows.NET;
 import static com.rivanne.protocol.FirmExposure.SATURATED;
 
 import com.rivanne.cluster.control.CreditLimits;
 import com.rivanne.cluster.credit.CreditCount;
-import com.rivanne.cluster.credit.CreditCount.Receipt;
 import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.cluster.credit.ExposureRows;
 import com.rivanne.protocol.FirmExposure;
@@ -17,7 +17,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +32,7 @@ public final class CreditCounter {
   // At three times the firm plus the exposure.
   private final Int128Sums sums = new Int128Sums();
   private final BitSet changedFirms = new BitSet();
-  // What the count that is being built adds to the sums, by firm.
-  private final Int2ObjectHashMap<long[]> grants = new Int2ObjectHashMap<>();
-  // The firms with a request that only their exact sums can decide. Their shards repeat it.
-  private final BitSet undecidedFirms = new BitSet();
-  private final TotalsPublisher publisher;
+  private final CreditAllocator allocator = new CreditAllocator(this::getSum);
   private CreditCount count;
   private int missingReportCount;
   private int tradingDay;
@@ -48,7 +43,6 @@ public final class CreditCounter {
     reports = new ExposureReport[shardCount];
     limitsByShard = new CreditLimits[shardCount];
     Arrays.fill(limitsByShard, CreditLimits.NONE);
-    publisher = new TotalsPublisher(shardCount, this::loadTotals);
     count = CreditCount.createFirst(firstCountId);
     missingReportCount = shardCount;
   }
@@ -108,25 +102,9 @@ public final class CreditCounter {
    * @param exactFirms the firms whose sums must be exact once that count has all reports
    */
   public void startNextCount(FirmSet exactFirms) {
-    List<Receipt> receipts = new ArrayList<>();
-    BitSet requestingFirms = new BitSet();
-    for (int shard = 0; shard < reports.length; shard++) {
-      ExposureReport report = Objects.requireNonNull(reports[shard]);
-      receipts.add(new Receipt(report.digest(), grantRequests(shard, report, requestingFirms)));
-    }
-    count =
-        publisher.createCount(
-            count.id() + 1,
-            receipts,
-            distinctLimits,
-            changedFirms,
-            requestingFirms,
-            exactFirms.union(FirmSet.of(undecidedFirms.stream().toArray())));
-    undecidedFirms.clear();
+    List<ExposureReport> allReports = Arrays.stream(reports).map(Objects::requireNonNull).toList();
+    count = allocator.createCount(count.id() + 1, allReports, changedFirms, exactFirms);
     changedFirms.clear();
-    // The shards' next reports have the grants that they keep.
-    changedFirms.or(requestingFirms);
-    grants.clear();
     Arrays.fill(reports, null);
     missingReportCount = reports.length;
   }
@@ -140,9 +118,8 @@ public final class CreditCounter {
 
   /** Needs {@link #hasTotals}. The result is exact for the firms that the count has named. */
   public FirmExposure describeFirm(int firm) {
-    long[] totals = new long[EXPOSURE_COUNT];
-    loadTotals(firm, totals);
-    FirmExposure exposure = new FirmExposure(totals[0], totals[NET], totals[NET + 1], 0, 0);
+    FirmExposure exposure =
+        new FirmExposure(getSum(firm, GROSS), getSum(firm, NET), getSum(firm, NET + 1), 0, 0);
     for (CreditLimits limits : distinctLimits) {
       exposure =
           exposure.addShard(
@@ -170,53 +147,13 @@ public final class CreditCounter {
           distinct.stream().filter(limits::hasSameValues).findFirst().orElseThrow();
     }
     distinctLimits = distinct;
+    allocator.setLimits(distinct);
     limitsChanged = false;
     changedFirms.set(1, Math.max(1, Math.ceilDiv(sums.getCapacity(), EXPOSURE_COUNT)));
   }
 
-  /** Grants each request that fits within the limits, together with those granted before it. */
-  private FirmSet grantRequests(int shard, ExposureReport report, BitSet requestingFirms) {
-    IntStream.Builder grantedFirms = IntStream.builder();
-    long[] totals = new long[EXPOSURE_COUNT];
-    ExposureRows.visitRows(
-        report.requests(),
-        (firm, increases) -> {
-          loadTotals(firm, totals);
-          boolean isCertain = true;
-          for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
-            long limit = TotalsPublisher.getLimit(limitsByShard[shard], firm, exposure);
-            if (limit != 0 && increases[exposure] > 0) {
-              long excess = totals[exposure] + increases[exposure] - limit;
-              long maxError = publisher.getMaxError(limitsByShard[shard], firm, limit);
-              if (excess > maxError) {
-                requestingFirms.set(firm);
-                return;
-              }
-              isCertain &= excess <= -maxError;
-            }
-          }
-          if (!isCertain) {
-            undecidedFirms.set(firm);
-            return;
-          }
-          requestingFirms.set(firm);
-          long[] granted = grants.computeIfAbsent(firm, _ -> new long[EXPOSURE_COUNT]);
-          Arrays.setAll(
-              granted, index -> Math.min(2 * SATURATED, granted[index] + increases[index]));
-          grantedFirms.add(firm);
-        });
-    return FirmSet.of(grantedFirms.build().toArray());
-  }
-
-  private void loadTotals(int firm, long[] target) {
-    long[] granted = grants.isEmpty() ? null : grants.get(firm);
-    for (int exposure = 0; exposure < EXPOSURE_COUNT; exposure++) {
-      long sum = getSum(EXPOSURE_COUNT * firm + exposure);
-      target[exposure] = granted == null ? sum : Math.min(SATURATED, sum + granted[exposure]);
-    }
-  }
-
-  private long getSum(int index) {
+  private long getSum(int firm, int exposure) {
+    int index = EXPOSURE_COUNT * firm + exposure;
     if (index >= sums.getCapacity()) {
       return 0;
     }

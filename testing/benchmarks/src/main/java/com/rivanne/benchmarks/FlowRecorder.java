@@ -154,7 +154,9 @@ final class FlowRecorder implements AutoCloseable {
     }
     ExposureReport report = shards.getState(shard).getCredit().getReport();
     List<Receipt> receipts =
-        report == null ? List.of() : List.of(new Receipt(report.digest(), FirmSet.EMPTY));
+        report == null
+            ? List.of()
+            : List.of(new Receipt(report.digest(), new byte[0], new byte[0]));
     return ShardEntries.encodeCreditCount(
         new CreditCount(sealedEpoch, receipts, true, new byte[0], FirmSet.EMPTY, FirmSet.EMPTY));
   }

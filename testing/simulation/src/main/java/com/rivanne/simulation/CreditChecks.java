@@ -39,6 +39,11 @@ record CreditChecks(
         new CreditChecker(reference, closeEpochs)
             .checkLimits(run.history(), operator.listPeriods());
     run.coverage().addCount("orders over a credit limit", overshootCount);
+    run.coverage()
+        .addCount(
+            "checked credit rejections",
+            CreditChecker.checkRejections(
+                reference, closeEpochs, run.history(), operator.listPeriods()));
     // An order can still end, so each comparison takes the reports so far.
     waiter.accept(
         "the shards have the exposures " + computeExposures(),

@@ -35,6 +35,7 @@ class SimulationTest {
           "result REJECTED CREDIT_LIMIT",
           "result BUSY CREDIT_PENDING",
           "order of the remaining credit",
+          "checked credit rejections",
           "applied TickChange",
           "nets of splits",
           "change WITHDRAWN",

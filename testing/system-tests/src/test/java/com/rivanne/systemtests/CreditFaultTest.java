@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class CreditFaultTest extends ClusterFixture {
   private static final BigDecimal PRICE = new BigDecimal("0.01");
   private static final long LIMIT = 6400;
-  private static final long DEFAULT_CAP = LIMIT / 16;
+  private static final long LARGE_CAP = LIMIT / 16;
   private static final long ORDER_VALUE = 100;
   private static final int SELLING_FIRM = FIRM_COUNT;
 
@@ -45,7 +45,7 @@ class CreditFaultTest extends ClusterFixture {
 
   @Test
   void shouldHoldTheBoundWhileLeadersAreKilledAndAfterARestart() throws Exception {
-    long bound = limitNextFirm();
+    assertThat(limitNextFirm("default")).isEqualTo(LIMIT);
     List<NodeConfig> leaders =
         List.of(
             waitForLeader(ClusterConfig.LEDGER_GROUP_ID, List.of()).findLeader().orElseThrow(),
@@ -60,14 +60,15 @@ class CreditFaultTest extends ClusterFixture {
     stopNodes(ProcessFault.KILL, cluster.getConfig().nodes()).close();
     cluster.startUntilReady();
 
-    assertThat(acceptedValue).isBetween(LIMIT, bound);
+    assertThat(acceptedValue).isEqualTo(LIMIT);
     assertThat(sumAcceptedValue(sendToEveryShard(client, 1))).isZero();
     assertUsage(acceptedValue);
   }
 
   @Test
   void shouldAcceptOnlyTheCapsAndEveryCancelWhileTheLedgerCannotCount() throws Exception {
-    long bound = limitNextFirm();
+    long bound = limitNextFirm(Long.toString(LARGE_CAP));
+    assertThat(bound).isEqualTo(LIMIT + SHARD_COUNT * LARGE_CAP);
     RivanneClient trader = connectNonRetryingClient(getNodes(Role.GATEWAY));
     List<Request> accepted = new ArrayList<>();
 
@@ -88,7 +89,7 @@ class CreditFaultTest extends ClusterFixture {
 
   @Test
   void shouldCountAFilledOrderAtThePriceOfItsFill() throws Exception {
-    limitNextFirm();
+    limitNextFirm("default");
     String symbol = getReservedSymbol(0);
     Request sell =
         Request.createLimitOrder(SELLING_FIRM, "sell", symbol, Side.SELL, BigDecimal.TEN, 3);
@@ -101,17 +102,20 @@ class CreditFaultTest extends ClusterFixture {
   }
 
   /** Returns the bound that the command prints. */
-  private long limitNextFirm() throws IOException {
+  private long limitNextFirm(String shardCap) throws IOException {
     firm--;
     CsvRow bound =
         commands
-            .runInProcess("firm limit --timeout 120 --format csv --max-gross-exposure", LIMIT, firm)
+            .runInProcess(
+                "firm limit --timeout 120 --format csv --max-gross-exposure",
+                LIMIT,
+                "--shard-cap",
+                shardCap,
+                firm)
             .assertSuccess()
             .parseCsv()
             .getLast();
     assertThat(bound.getText("control")).isEqualTo("gross_exposure_bound");
-    assertThat(bound.getDecimal("value").longValueExact())
-        .isEqualTo(LIMIT + SHARD_COUNT * DEFAULT_CAP);
     return bound.getDecimal("value").longValueExact();
   }
 

@@ -32,12 +32,12 @@ class CreditInterfacesTest extends SplitClusterFixture {
             "control,firms,value",
             "max_gross_exposure,1,1000.0000",
             "gross_shard_cap,1,50.0000",
-            "gross_exposure_bound,1,1100.0000",
+            "gross_exposure_bound,1,1000.0000",
             "max_net_exposure,1,900.5000",
             "net_shard_cap,1,50.0000",
-            "net_exposure_bound,1,1000.5000");
+            "net_exposure_bound,1,900.5000");
     assertThat(runCommand("controls --format csv").getLines())
-        .contains("gross_exposure_bound,,1,1100.0000,all", "net_exposure_bound,,1,1000.5000,all");
+        .contains("gross_exposure_bound,,1,1000.0000,all", "net_exposure_bound,,1,900.5000,all");
     assertThat(
             replayOrders(
                 "1,b,new,RV0002,buy,limit,day,1,201,",

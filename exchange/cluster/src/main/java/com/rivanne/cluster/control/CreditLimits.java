@@ -23,9 +23,8 @@ public record CreditLimits(
 
   public static final long MAX_LIMIT = 100_000_000_000_000L * Prices.UNITS_PER_WHOLE;
 
-  // By default the caps of all shards add up to this many limits. The journal's credit-limits.md
-  // has the overshoot and the refusals of other values.
-  private static final int DEFAULT_TOTAL_CAP_FACTOR = 4;
+  // By default the caps of all shards add up to the limit over this.
+  private static final int DEFAULT_CAP_DIVISOR = 2;
   // The tolerances of all shards add up to at most the limit over this.
   private static final int TOLERANCE_DIVISOR = 64;
 
@@ -58,26 +57,42 @@ public record CreditLimits(
     return maxGross.listFirms().union(maxNet.listFirms());
   }
 
-  /** Returns the cap on each shard for {@code limit}, which is one of the firm's and not 0. */
+  /** Returns the limit of an exposure of {@code ExposureRows}, whose first is the gross one. */
+  public long getLimit(int firm, int exposure) {
+    return (exposure == 0 ? maxGross : maxNet).getValue(firm);
+  }
+
+  /**
+   * Returns the highest cap on each shard for {@code limit}, which is one of the firm's and not 0.
+   * The ledger lowers it as the firm's remaining credit falls.
+   */
   public long getShardCap(int firm, long limit) {
     long cap = shardCaps.getValue(firm);
-    return Math.min(
-        limit, cap == 0 ? Math.ceilDiv(DEFAULT_TOTAL_CAP_FACTOR * limit, shardCount) : cap);
+    return cap == 0 ? getDefaultCap(limit) : Math.min(limit, cap);
+  }
+
+  /** Returns whether the caps of all shards are taken out of the remaining credit. */
+  public boolean isHardLimit(int firm, long limit) {
+    return shardCount == 1 || getShardCap(firm, limit) <= getDefaultCap(limit);
   }
 
   /**
    * Returns by how much an exposure on one shard may differ from what that shard has reported, for
-   * a firm that is far from {@code limit}. With a cap above a third of the limit, no firm is.
+   * a firm that is far from {@code limit}.
    */
   public long getShardTolerance(int firm, long limit) {
-    long cap = getShardCap(firm, limit);
+    return computeTolerance(getShardCap(firm, limit), limit);
+  }
+
+  /** With a {@code cap} above a third of {@code limit}, no firm is far from that limit. */
+  public long computeTolerance(long cap, long limit) {
     return cap > limit / 3 ? 0 : Math.min(cap, limit / shardCount) / TOLERANCE_DIVISOR;
   }
 
   /** Returns the amount of money to which orders can raise an exposure with {@code limit}. */
   public BigDecimal computeBound(int firm, long limit) {
     return Prices.toDecimal(getShardCap(firm, limit))
-        .multiply(BigDecimal.valueOf(shardCount))
+        .multiply(BigDecimal.valueOf(isHardLimit(firm, limit) ? 0 : shardCount))
         .add(Prices.toDecimal(limit));
   }
 
@@ -87,6 +102,10 @@ public record CreditLimits(
         changeValues(maxNet, command.firms(), command.maxNet()),
         changeValues(shardCaps, command.firms(), command.shardCap()),
         command.shardCount());
+  }
+
+  private long getDefaultCap(long limit) {
+    return limit / DEFAULT_CAP_DIVISOR / shardCount;
   }
 
   private static FirmValues changeValues(FirmValues values, FirmSet firms, long value) {

@@ -13,11 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id rises with each count, also from one leader of the ledger to the next
  * @param receipts by shard. Empty if there is no result, which asks for full reports.
- * @param complete whether the shards now have the total of every firm that is over a limit. Only
- *     then do they renew the caps.
- * @param totals {@link ExposureRows} of the sums over all shards, grants included. They replace
- *     those that a shard has of the same firms.
- * @param withdrawnFirms the firms whose totals the shards no longer need
+ * @param complete whether the caps of every firm that this count does not name fit within its
+ *     remaining credit. Only then do the shards renew them.
+ * @param caps {@link ExposureRows} of the firms whose caps change to other than the configured ones
+ * @param withdrawnFirms the firms that return to their configured caps
  * @param exactFirms further firms whose every change the next reports must have
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -25,16 +24,20 @@ public record CreditCount(
     long id,
     List<Receipt> receipts,
     boolean complete,
-    byte[] totals,
+    byte[] caps,
     FirmSet withdrawnFirms,
     FirmSet exactFirms) {
+  /** The cap of an exposure that is over its limit. */
+  public static final long OVER_LIMIT = -1;
+
   /**
    * What concerns only one shard.
    *
    * @param reportDigest of the report that was counted
-   * @param grantedFirms the firms whose requests in that report were counted too
+   * @param grants {@link ReservationRow}s of that report's requests that are granted
+   * @param totals {@link ExposureRows} of the exact sums over all shards, without grants
    */
-  public record Receipt(long reportDigest, FirmSet grantedFirms) {}
+  public record Receipt(long reportDigest, byte[] grants, byte[] totals) {}
 
   public static CreditCount createFirst(long id) {
     return new CreditCount(id, List.of(), false, new byte[0], FirmSet.EMPTY, FirmSet.EMPTY);
@@ -47,7 +50,9 @@ public record CreditCount(
   public static CreditCount readFrom(ByteReader reader) {
     return new CreditCount(
         reader.readVarLong(),
-        ListCodec.readList(reader, input -> new Receipt(input.readLong(), FirmSet.readFrom(input))),
+        ListCodec.readList(
+            reader,
+            input -> new Receipt(input.readLong(), input.readByteArray(), input.readByteArray())),
         reader.readBoolean(),
         reader.readByteArray(),
         FirmSet.readFrom(reader),
@@ -68,10 +73,11 @@ public record CreditCount(
         receipts,
         (receipt, output) -> {
           output.writeLong(receipt.reportDigest());
-          receipt.grantedFirms().writeTo(output);
+          output.writeByteArray(receipt.grants());
+          output.writeByteArray(receipt.totals());
         });
     writer.writeBoolean(complete);
-    writer.writeByteArray(totals);
+    writer.writeByteArray(caps);
     withdrawnFirms.writeTo(writer);
     exactFirms.writeTo(writer);
   }
@@ -81,6 +87,6 @@ public record CreditCount(
     return receipts.isEmpty()
         ? this
         : new CreditCount(
-            id, List.of(receipts.get(shard)), complete, totals, withdrawnFirms, exactFirms);
+            id, List.of(receipts.get(shard)), complete, caps, withdrawnFirms, exactFirms);
   }
 }

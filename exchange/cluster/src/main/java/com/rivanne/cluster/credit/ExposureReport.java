@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param full whether {@code changes} start from zero, and not from the previous report
  * @param limits null if they are those of the previous report
  * @param changes {@link ExposureRows}
- * @param requests {@link ExposureRows} of what waiting orders would add
+ * @param requests {@link ReservationRow}s
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ExposureReport(

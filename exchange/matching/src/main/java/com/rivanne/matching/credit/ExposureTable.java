@@ -15,8 +15,9 @@ import java.util.function.Consumer;
 
 /**
  * One record for each firm with a credit limit on a shard: its exposures there, and the ceiling to
- * which an order may raise each. A gross exposure that reaches {@code SATURATED} freezes the record
- * for the day, so no sum overflows. Not thread-safe.
+ * which an order may raise each. The values are exact, and an exposure is clamped to {@code
+ * SATURATED}. Before cluster version 6, a gross exposure that reaches it freezes the record. Not
+ * thread-safe.
  *
  * <p>An exposure is the sum or difference of two values: what the firm has <i>committed</i> on a
  * side, in fills and open orders, and what it has traded there. A firm counts as changed once a
@@ -53,6 +54,7 @@ public final class ExposureTable {
 
   private final TradedValues tradedValues;
   private final BitSet changedFirms = new BitSet();
+  private final Carries carries = new Carries();
   private long[][] pages = {};
   private long[] limitedBits = {};
   private long pageWordCount;
@@ -85,9 +87,11 @@ public final class ExposureTable {
     }
     long[] page = getPage(firm);
     int offset = getLineOffset(firm);
-    if (page[offset + COMMITTED] + page[offset + COMMITTED + 1] < SATURATED) {
+    boolean isExact = tradedValues.hasCarries();
+    if (isExact || page[offset + COMMITTED] + page[offset + COMMITTED + 1] < SATURATED) {
       long previous = page[offset + COMMITTED + side];
-      page[offset + COMMITTED + side] = previous + change;
+      page[offset + COMMITTED + side] =
+          isExact ? carries.normalizeSum(firm, side, previous + change) : previous + change;
       // A shift uses only the low six bits of its distance.
       if (((previous ^ (previous + change)) >>> page[offset + STEP_SHIFTS]) != 0) {
         markChanged(firm);
@@ -110,16 +114,17 @@ public final class ExposureTable {
 
   /**
    * Returns whether an order that adds {@code value} leaves a limited firm within its ceilings. A
-   * false result is exact only right after {@link #copyTradedValues}.
+   * false result is exact only right after {@link #copyTradedValues}, and without a carry.
    */
   boolean admitsIncrease(int firm, int side, long value) {
     long[] page = getPage(firm);
     int offset = getLineOffset(firm);
     long gross = page[offset + COMMITTED] + page[offset + COMMITTED + 1];
     long net = page[offset + COMMITTED + side] - page[offset + TRADED + (side ^ 1)];
-    return value
-        <= Math.min(
-            page[offset + CEILING + GROSS] - gross, page[offset + CEILING + NET + side] - net);
+    return !carries.hasCarry(firm)
+        && value
+            <= Math.min(
+                page[offset + CEILING + GROSS] - gross, page[offset + CEILING + NET + side] - net);
   }
 
   /** No fill may be pending. */
@@ -165,11 +170,18 @@ public final class ExposureTable {
       return 0;
     }
     long gross = getWord(firm, COMMITTED) + getWord(firm, COMMITTED + 1);
-    if (exposure == GROSS || gross >= SATURATED) {
-      return Math.min(gross, SATURATED);
+    if (exposure == GROSS || (gross >= SATURATED && !tradedValues.hasCarries())) {
+      return clampSum(carries.getCarry(firm, 0) + carries.getCarry(firm, 1), gross);
     }
     int side = exposure - NET;
-    return getWord(firm, COMMITTED + side) - tradedValues.getValue(firm, side ^ 1);
+    return clampSum(
+        carries.getCarry(firm, side) - tradedValues.getCarries().getCarry(firm, side ^ 1),
+        getWord(firm, COMMITTED + side) - tradedValues.getValue(firm, side ^ 1));
+  }
+
+  /** Returns the carries of the committed values. */
+  Carries getCarries() {
+    return carries;
   }
 
   long getCeiling(int firm, int exposure) {
@@ -219,6 +231,7 @@ public final class ExposureTable {
     setLimitedBit(firm, limited);
     for (int side = 0; side < 2; side++) {
       setWord(firm, COMMITTED + side, tradedValues.getValue(firm, side));
+      carries.setCarry(firm, side, tradedValues.getCarries().getCarry(firm, side));
     }
     copyTradedValues(firm);
     setTolerance(firm, 0);
@@ -245,6 +258,7 @@ public final class ExposureTable {
     pages = new long[0][];
     limitedBits = new long[0];
     pageWordCount = 0;
+    carries.removeAllCarries();
     changedFirms.clear();
     tradedValues.clearSteps();
   }
@@ -297,6 +311,10 @@ public final class ExposureTable {
     return word >= CEILING && word < STEP_SHIFTS
         ? getReported(firm, exposure) + getCap(firm, exposure)
         : 0;
+  }
+
+  private static long clampSum(long carry, long remainder) {
+    return Math.clamp(Math.clamp(carry, -3, 3) * SATURATED + remainder, -SATURATED, SATURATED);
   }
 
   private void setStepShifts(int firm, long shifts) {

@@ -32,9 +32,12 @@ public final class TradedValues {
   private final ShardEpochs epochs;
   private final FillSlice fills = new FillSlice();
   private final BitSet changedFirms = new BitSet();
+  private final Carries carries = new Carries();
+  // Before cluster version 6, a sum that reaches SATURATED stays there.
+  private boolean hasCarries;
   // The shard's fills after this many are pending.
   private long readFillCount;
-  // At twice the firm plus the side's code. A sum that reaches SATURATED stays there.
+  // At twice the firm plus the side's code, and without the carries.
   private long[] sums = {};
   // By firm. The firms beyond it have NO_STEPS.
   private byte[] stepShifts = {};
@@ -83,6 +86,20 @@ public final class TradedValues {
     }
   }
 
+  void enableCarries() {
+    addPendingFills();
+    hasCarries = true;
+    Arrays.setAll(sums, index -> carries.normalizeSum(index / 2, index % 2, sums[index]));
+  }
+
+  boolean hasCarries() {
+    return hasCarries;
+  }
+
+  Carries getCarries() {
+    return carries;
+  }
+
   long getValue(int firm, int side) {
     return 2 * firm < sums.length ? sums[2 * firm + side] : 0;
   }
@@ -94,7 +111,10 @@ public final class TradedValues {
     }
     long previous = sums[index];
     if (previous < SATURATED) {
-      long next = Math.min(SATURATED, previous + value);
+      long next =
+          hasCarries
+              ? carries.normalizeSum(firm, side, previous + value)
+              : Math.min(SATURATED, previous + value);
       sums[index] = next;
       if (firm < stepShifts.length && ((previous ^ next) >>> stepShifts[firm]) != 0) {
         changedFirms.set(firm);
@@ -130,6 +150,7 @@ public final class TradedValues {
   void clearValues() {
     readFillCount = epochs.getFillCount();
     sums = new long[0];
+    carries.removeAllCarries();
   }
 
   void addPendingFills() {

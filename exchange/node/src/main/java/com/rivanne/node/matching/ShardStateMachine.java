@@ -287,9 +287,9 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   @Override
   public boolean proposeCreditCount(CreditCount count) {
-    return state.getClusterVersion() >= ClusterVersions.V5
+    return state.getClusterVersion() >= ClusterVersions.V6
         && replica.proposeEntry(
-                ShardEntries.encodeCreditCount(count.selectShard(replica.getGroupId())))
+                addTime(ShardEntries.encodeCreditCount(count.selectShard(replica.getGroupId()))))
             != Replica.NOT_PROPOSED;
   }
 

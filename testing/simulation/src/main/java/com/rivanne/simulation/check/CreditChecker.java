@@ -5,12 +5,14 @@ import static com.rivanne.simulation.check.Violations.checkRule;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.OrderIds;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
 import com.rivanne.simulation.history.CreditPeriod;
 import com.rivanne.simulation.history.History;
 import com.rivanne.simulation.history.Report;
+import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.Restriction.Period;
 import com.rivanne.simulation.history.Submission;
 import com.rivanne.simulation.history.Subscription;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -34,7 +37,12 @@ public final class CreditChecker {
   private static final List<ToLongFunction<Position>> EXPOSURES =
       List.of(Position::getGross, Position::getLong, Position::getShort);
 
+  // A cancel takes effect on the other shards within this time.
+  private static final long MAX_TOTALS_AGE_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private final List<Long> closeEpochs;
+  // A sell or a market order is taken to rest at no less than this price.
+  private final long minOpenPrice;
   // With the busts, in the order of each shard.
   private final List<Report> reports;
   // By shard, the firm's position after each of its reports of one day.
@@ -77,6 +85,11 @@ public final class CreditChecker {
 
   /** {@code closeEpochs} has the last epoch of each closed day. */
   public CreditChecker(Subscription reference, List<Long> closeEpochs) {
+    this(reference, closeEpochs, 0);
+  }
+
+  private CreditChecker(Subscription reference, List<Long> closeEpochs, long minOpenPrice) {
+    this.minOpenPrice = minOpenPrice;
     this.closeEpochs = closeEpochs;
     reports =
         Stream.concat(reference.reports().stream(), reference.busts().stream())
@@ -153,6 +166,65 @@ public final class CreditChecker {
     return overshootCount;
   }
 
+  /**
+   * Requires of each limit buy with the result {@code CREDIT_LIMIT} that it may not have fitted
+   * while it was being decided. Returns the number of orders that were checked.
+   */
+  public static int checkRejections(
+      Subscription reference, List<Long> closeEpochs, History history, List<CreditPeriod> periods) {
+    // In an auction, an order can count at a reference price that no report has.
+    long highestPrice = 2 * reference.reports().stream().mapToLong(Report::price).max().orElse(0);
+    CreditChecker checker = new CreditChecker(reference, closeEpochs, highestPrice);
+    ReportTimes times = new ReportTimes(history, checker.reports);
+    int checkedCount = 0;
+    for (Request.Key key : history.getKeys()) {
+      Submission rejection =
+          history.getSubmissions(key).stream()
+              .filter(submission -> submission.reason() == Reason.CREDIT_LIMIT)
+              .min(Comparator.comparingLong(Submission::endTimeNs))
+              .orElse(null);
+      if (rejection == null
+          || !history.getSubmissions(key).stream()
+              .allMatch(other -> other.request().equals(rejection.request()))
+          || rejection.request().side() != Side.BUY
+          || rejection.request().price() == Prices.NONE) {
+        continue;
+      }
+      var window =
+          new Period(history.getFirstStartTimeNs(key) - MAX_TOTALS_AGE_NS, rejection.endTimeNs());
+      for (CreditPeriod period : periods) {
+        if (period.certain().containsPeriod(window)) {
+          checkRule(
+              checker.mayExceedLimit(rejection.request(), window, times, period),
+              "a credit limit rejects no order that fits",
+              rejection,
+              period);
+          checkedCount++;
+        }
+      }
+    }
+    return checkedCount;
+  }
+
+  /** Counts each shard with the highest exposure that it can have had, on any day. */
+  private boolean mayExceedLimit(
+      Request buy, Period window, ReportTimes times, CreditPeriod period) {
+    for (int day = 0; day <= closeEpochs.size(); day++) {
+      long gross = buy.price() * buy.quantity();
+      long netLong = gross;
+      for (List<Step> steps :
+          stepsByFirmDay.getOrDefault(new FirmDay(buy.key().firm(), day), Map.of()).values()) {
+        gross -= findLowestValue(steps, position -> -position.getGross(), times, window);
+        netLong -= findLowestValue(steps, position -> -position.getLong(), times, window);
+      }
+      if ((period.maxGross() != 0 && gross > period.maxGross())
+          || (period.maxNet() != 0 && netLong > period.maxNet())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether the order has taken an exposure over its limit. */
   private static boolean checkBound(
       Step step, Map<Integer, List<Step>> stepsByShard, ReportTimes times, CreditPeriod period) {
@@ -173,7 +245,7 @@ public final class CreditChecker {
       }
       checkRule(
           total <= (index == 0 ? period.grossBound() : period.netBound()),
-          "no order takes an exposure above its limit plus the shards' caps",
+          "no order takes an exposure above the bound that its limit has",
           "exposure " + index + " is at least " + total,
           step,
           period);
@@ -220,7 +292,9 @@ public final class CreditChecker {
       confirmationsByOrderId.put(report.orderId(), report);
     }
     long limitPrice = confirmationsByOrderId.getOrDefault(report.orderId(), report).price();
-    long openValue = limitPrice * report.remainingQuantity();
+    boolean isLimitBuy = report.side() == Side.BUY && limitPrice != Prices.NONE;
+    long openValue =
+        Math.max(limitPrice, isLimitBuy ? 0 : minOpenPrice) * report.remainingQuantity();
     long openChange = openValue - openValuesByOrderId.getOrDefault(report.orderId(), 0L);
     openValuesByOrderId.put(report.orderId(), openValue);
     long tradedValue = report.kind() == ReportKind.FILL ? report.price() * report.quantity() : 0;

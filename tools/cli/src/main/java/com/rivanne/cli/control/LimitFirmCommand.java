@@ -68,7 +68,7 @@ final class LimitFirmCommand extends ControlCommand {
       names = "--shard-cap",
       paramLabel = "AMOUNT",
       description =
-          "What a firm may add to an exposure on one shard between two counts, or 'default': 4 times the limit over the number of shards.")
+          "What a firm may add to an exposure on one shard between two counts, or 'default': half the limit over the number of shards. A higher cap lets orders pass the limit.")
   @Nullable String shardCap;
 
   @Mixin FormatOption format = new FormatOption();

@@ -100,7 +100,10 @@ final class AnswerRules {
     if (!isReduction && violatesPhase(history, /* certainly= */ history.isAccepted())) {
       reasons.add(Reason.NOT_ALLOWED_IN_PHASE);
     }
-    long sellValue = book.computeLimitSellValue(history.getRequest());
+    long sellValue =
+        Math.max(
+            book.computeLimitSellValue(history.getRequest()),
+            controls.computeAuctionSellValue(history, /* certainly= */ history.isAccepted()));
     if (controls.exceedsValueLimit(history, sellValue, /* certainly= */ history.isAccepted())) {
       reasons.add(Reason.FIRM_VALUE_LIMIT);
     }

@@ -5,6 +5,7 @@ import com.rivanne.client.Request;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.Side;
 import com.rivanne.verification.event.Event;
 import com.rivanne.verification.event.Restriction;
 import java.util.ArrayList;
@@ -90,6 +91,31 @@ final class ControlTimeline {
             certainly)
         .findAny()
         .isPresent();
+  }
+
+  /**
+   * As {@link #findBands}, for the value of a sell at the reference price of an auction, or 0. A
+   * replace can count at less, and a day close changes that price to an unknown one.
+   */
+  long computeAuctionSellValue(RequestHistory history, boolean certainly) {
+    Request request = history.getRequest();
+    if (request.side() != Side.SELL
+        || request.action() == Action.CANCEL
+        || (certainly && request.action() == Action.REPLACE)) {
+      return 0;
+    }
+    long unknownValue = certainly ? 0 : Long.MAX_VALUE;
+    return streamPeriods(request.instrument(), Reason.NOT_ALLOWED_IN_PHASE)
+        .flatMapToLong(
+            auction ->
+                streamRestrictions(history, Stream.of(auction), certainly)
+                    .mapToLong(
+                        start ->
+                            mayCloseDayDuring(auction)
+                                ? unknownValue
+                                : start.limit() * request.quantity()))
+        .max()
+        .orElse(0);
   }
 
   /** Streams the periods of one kind of restriction of an instrument, oldest first. */

@@ -45,6 +45,22 @@ class AuctionCheckTest {
     assertThat(isViolated(Promise.MATCHING)).isEqualTo(violated);
   }
 
+  @ParameterizedTest
+  @CsvSource({"11, FIRM_VALUE_LIMIT, false", "11, NONE, true", "12, FIRM_VALUE_LIMIT, true"})
+  void shouldValueASellAtTheReferencePrice(int maxPrice, Reason reason, boolean violated) {
+    long maxValue = maxPrice * Prices.UNITS_PER_WHOLE * SELL.quantity();
+    record.changeRestriction(
+        new Restriction(Reason.FIRM_VALUE_LIMIT, SYMBOL, SELL.firm(), maxValue), true);
+    collectOrders();
+    if (reason == Reason.NONE) {
+      record.acceptOrder(SELL);
+    } else {
+      record.submitRequest(SELL, reason);
+    }
+    assertThat(isViolated(reason == Reason.NONE ? Promise.MATCHING : Promise.LINEARIZABILITY))
+        .isEqualTo(violated);
+  }
+
   @Test
   void shouldDetectAContinuousTradeDuringAnAuction() {
     collectOrders(SELL);

@@ -2,7 +2,6 @@ package com.rivanne.matching.credit;
 
 import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
 
-import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.ExposureRows;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -12,10 +11,10 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's copy of the exposures over all shards, which the ledger publishes for the firms near or
- * over a limit. Not thread-safe.
+ * A shard's copy of the exposures over all shards, which the ledger of cluster version 5 published
+ * for the firms near or over a limit. Not thread-safe.
  */
-final class VenueTotals {
+final class LegacyVenueTotals {
   private final Int2ObjectHashMap<Total> byFirm = new Int2ObjectHashMap<>();
   private final BitSet firms = new BitSet();
 
@@ -38,7 +37,7 @@ final class VenueTotals {
   }
 
   /** Adopts the totals of {@code count}, and adds the firms concerned to {@code changedFirms}. */
-  void applyCount(CreditCount count, BitSet changedFirms) {
+  void applyCount(LegacyCreditCount count, BitSet changedFirms) {
     ExposureRows.visitRows(
         count.totals(),
         (firm, values) -> {
