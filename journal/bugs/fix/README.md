@@ -55,3 +55,6 @@
 - [FIX repeats that traded twice after a clock step that nothing showed](fix-unobserved-clock-step.md)
 - [FIX fields that were misread or blocked a session](fix-unparsable-fields.md)
 - [A FIX session's grace period followed its internal connection](initiator-presence.md)
+- [A lost or delayed FIX cancel or replace changed the next day's order](late-change-hit-a-later-order.md)
+- [A FIX retry with a new TransactTime traded twice after a close](retry-with-a-new-transact-time.md)
+- [Tag 7005 was ignored behind a repeating group](trading-day-tag-behind-a-group.md)

@@ -22,6 +22,7 @@
 - [A later day's rejection answered the retry of an archived order](rejection-given-to-an-archived-order.md)
 - [A request that was rejected for a future day executed later](rejection-of-a-future-day.md)
 - [Archiving turned the open day's rejections into `unknown`](rejections-after-an-archiving.md)
+- [Final rejections became unknown at a close or an archiving](rejections-became-unknown.md)
 - [Report times fell, and shards without a false report stood still](report-times-that-fell.md)
 - [A right time fell when nodes started with slow clocks](restart-with-slow-clocks.md)
 - [After a restore or recovery, the schedule closed the wrong day, or none](schedule-after-a-recovery.md)

@@ -108,6 +108,12 @@
       2    Resolve only, if 1: the request gets its first result or CANCELLED_BEFORE_ARRIVAL, and never
            executes. A retry may change it.
       3    Added to a time in force of 3. A retry keeps it.
+      4    Session key: random, and constant for a session that confirms its results with tags 5 to 7. With day
+           source 3, a request with the ID and the terms of a closed day's request executes only if that one
+           had the same key and is confirmed.
+      5    Request number. Its bits from 39 on name a range, within which the numbers rise.
+      6    Confirmed number: the sender has the results of all lower numbers of this one's range.
+      7    The same for an earlier range. A sender that has lost a result starts a new range.
 
     A mass cancel has no original ID, and its Result.orderId is the number of cancelled orders. For every
     instrument, send one to each shard, with shardWide 1 and the shard in instrumentId.

@@ -13,7 +13,15 @@ public enum ExtensionField {
   /** Set if the request only asks for its first result, and must not execute. */
   RESOLVE_ONLY(Role.METADATA),
   /** What the code of the time in force exceeds its two attribute bits by. */
-  TIME_IN_FORCE_EXCESS(Role.TERM);
+  TIME_IN_FORCE_EXCESS(Role.TERM),
+  /** Identifies a session that confirms results, as a FIX session does. Others cannot guess it. */
+  SESSION_KEY(Role.METADATA),
+  /** The request's position in that session. See {@link RequestNumbers}. */
+  REQUEST_NUMBER(Role.METADATA),
+  /** The sender had the results of all lower numbers of this one's range. */
+  CONFIRMED_NUMBER(Role.METADATA),
+  /** As {@link #CONFIRMED_NUMBER}, for an earlier range. */
+  PREVIOUS_CONFIRMED_NUMBER(Role.METADATA);
 
   /** The number of words that {@link OrderRequest#storeExtension} writes. */
   public static final int COUNT = values().length;

@@ -26,10 +26,19 @@ public final class RequestTerms {
         && ((!first.hasExtension() && !second.hasExtension()) || hasSameExtension(first, second));
   }
 
-  /** Hashes the key and the terms. All attempts of one request have the same hash. */
+  /** Hashes the firm and the instrument of {@code request} with {@code id}. Snapshots hold this. */
+  public static long hashKey(OrderRequest request, ClientOrderId id) {
+    long firmAndInstrument =
+        ((long) request.getFirm() << Integer.SIZE) | Integer.toUnsignedLong(request.getInstrumentId());
+    return addField(BitMixer.mixBits(firmAndInstrument), id.getHash());
+  }
+
+  /**
+   * Hashes the key and the terms. All attempts of one request have the same hash. Snapshots hold
+   * this.
+   */
   public static long hashTerms(OrderRequest request) {
-    long hash = ((long) request.getFirm() << Integer.SIZE) | request.getInstrumentId();
-    hash = addField(hash, request.getClientOrderId().getHash());
+    long hash = hashKey(request, request.getClientOrderId());
     hash = addField(hash, getRequiredAttributes(request));
     if (request.hasOriginalId()) {
       hash = addField(hash, request.getOriginalClientOrderId().getHash());

@@ -14,6 +14,7 @@ import com.rivanne.fix.orders.OrderContext;
 import com.rivanne.fix.orders.OrderEntry;
 import com.rivanne.fix.reports.ReportRelay;
 import com.rivanne.fix.reports.SentReport;
+import com.rivanne.fix.session.ConfirmationTracker;
 import com.rivanne.fix.session.DeliveryTracker;
 import com.rivanne.fix.session.FixEngine;
 import com.rivanne.fix.session.GapBudget;
@@ -74,6 +75,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final RecentMessages messages;
   private final FixEngine engine;
   private final DeliveryTracker delivery;
+  private final ConfirmationTracker confirmations;
   private final RefusalTracker refusals;
   private final OrderEntry orderEntry;
   private final MarketWatches marketWatches;
@@ -116,11 +118,12 @@ final class ActiveSession implements FixEngine.Listener {
         new RecentMessages(
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this, loop::getTimeNs);
-    delivery = new DeliveryTracker(loop, engine, messages, relay, initialState);
+    confirmations = new ConfirmationTracker(loop, relay, venue.getConfirmedRequests());
+    delivery = new DeliveryTracker(loop, engine, messages, relay, initialState, this::onProbe);
     refusals = new RefusalTracker(loop, initialState, options, engine, messages, delivery);
     orderEntry =
         new OrderEntry(
-            new OrderContext(venue.getVenue(), venue.getClient(), venue.getSubmitter(), relay),
+            new OrderContext(venue.getVenue(), venue.getClient(), venue.getSubmitter(), relay, confirmations),
             options,
             venue.getFirms(),
             initialState,
@@ -264,7 +267,8 @@ final class ActiveSession implements FixEngine.Listener {
     if (relay.isStarted() && deferredResendRequest == null) {
       rejects.sendLostRejects();
     }
-    delivery.onTick(rejects.hasSentRejects());
+    delivery.onTick(
+        rejects.hasSentRejects() || confirmations.needsProbe(orderEntry.hasUnansweredRequests()));
     quarantine.onTick();
     engine.onTick();
     processDeferredLogout();
@@ -319,6 +323,7 @@ final class ActiveSession implements FixEngine.Listener {
             resent,
             requestDays.getDay(sequence),
             possDups.isUnsolicited(sequence));
+    confirmations.addRequest(sequence);
     if (closed || request.getType().equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
       return;
     }
@@ -380,6 +385,7 @@ final class ActiveSession implements FixEngine.Listener {
             requestDays.applyHeartbeat(
                 message, Math.max(sequence, messages.getNextTargetMsgSeqNum()));
         if (delivery.applyHeartbeat(message)) {
+          confirmations.onProbeAnswer(sequence);
           onConfirmation();
         }
         engine.processMessage(message);
@@ -435,6 +441,7 @@ final class ActiveSession implements FixEngine.Listener {
       request.setInt(EndSeqNo.FIELD, jumpEndSequence);
     }
     rejects.applyResendRequest(range);
+    confirmations.onResendRequest();
     switch (delivery.applyResendRequest(range)) {
       case RESEND -> answerResendRequest(request);
       case SAVE_AND_RESEND -> {
@@ -472,6 +479,10 @@ final class ActiveSession implements FixEngine.Listener {
     if (!closed && !options.dropCopy()) {
       requestDays.probeDay(client.getLogon().tradingDay());
     }
+  }
+
+  private void onProbe() {
+    confirmations.onProbe(orderEntry.getOldestUnansweredSequence());
   }
 
   private void onConfirmation() {
@@ -525,6 +536,9 @@ final class ActiveSession implements FixEngine.Listener {
         options.firm(),
         rejects.listUnconfirmedRejects(),
         refusals.captureRefusals(closed),
+        closed
+            ? confirmations.captureFinalState(oldestRequest != Integer.MAX_VALUE)
+            : confirmations.captureProgress(),
         orderEntry.listFailedReplaces(),
         delivery.getConfirmedPoints(),
         unconfirmedReports);

@@ -9,6 +9,7 @@ import com.rivanne.fix.message.CustomTags;
 import com.rivanne.fix.orders.ListingBarrier;
 import com.rivanne.fix.orders.OrderSubmitter;
 import com.rivanne.fix.reports.ReportRelay;
+import com.rivanne.fix.session.ConfirmedRequests;
 import com.rivanne.fix.session.RefusalTracker;
 import com.rivanne.fix.session.Refusals;
 import com.rivanne.fix.session.SessionOptions;
@@ -60,6 +61,7 @@ final class VenueSession implements StateStore.Listener {
   private int connectionDay;
   private FirmSet firms = FirmSet.EMPTY;
   private SessionState loadedState = SessionState.INITIAL;
+  private ConfirmedRequests confirmedRequests = ConfirmedRequests.NONE;
   private @Nullable ReportRelay relay;
   private boolean cancelsOnDisconnect;
   // The first saved state, while the request connection logs on again with cancel-on-disconnect.
@@ -130,6 +132,11 @@ final class VenueSession implements StateStore.Listener {
     return loadedState;
   }
 
+  /** Returns what the takeover has saved for this connection. */
+  ConfirmedRequests getConfirmedRequests() {
+    return confirmedRequests;
+  }
+
   ReportRelay getRelay() {
     return Objects.requireNonNull(relay, "the session's state is not loaded");
   }
@@ -140,7 +147,7 @@ final class VenueSession implements StateStore.Listener {
     connectionDay = confirmedDay;
     loadedState = state.withSequencesReset();
     getRelay().rewindStream(loadedState.resumePoints().getReportSequences());
-    saveInitialState();
+    saveInitialState(/* resumesReports= */ true);
   }
 
   void setReportsEnabled(boolean enabled) {
@@ -258,7 +265,13 @@ final class VenueSession implements StateStore.Listener {
   }
 
   /** Takes the session over, and reserves outbound MsgSeqNums. */
-  private void saveInitialState() {
+  private void saveInitialState(boolean resumesReports) {
+    ConfirmedRequests stored = loadedState.confirmedRequests();
+    // The abandoned history may have had later connections, with the next numbers.
+    confirmedRequests =
+        HistoryIds.matchesHistory(loadedState.historyId(), getHistoryId())
+            ? stored.startConnection(resumesReports, venue.loop().getRandom())
+            : stored.startRange(venue.loop().getRandom());
     store.saveState(
         new SessionState(
             loadedState.nextInboundSequence(),
@@ -269,6 +282,7 @@ final class VenueSession implements StateStore.Listener {
             options.firm(),
             loadedState.unconfirmedRejects(),
             RefusalTracker.createInitialRefusals(loadedState, options),
+            confirmedRequests,
             loadedState.failedReplaces(),
             loadedState.resumePoints(),
             null));
@@ -336,7 +350,7 @@ final class VenueSession implements StateStore.Listener {
                 getRelay().getRelayedSequences(),
                 options.reportStart() == SessionOptions.ReportStart.OLDEST);
       }
-      saveInitialState();
+      saveInitialState(resumes);
     }
 
     @Override

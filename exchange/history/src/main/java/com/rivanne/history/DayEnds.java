@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Timestamps;
 import java.util.List;
@@ -9,14 +10,17 @@ import java.util.stream.Stream;
 
 /** Maps between a shard's trading days and its blocks. Immutable. */
 final class DayEnds {
-  static final DayEnds NONE = new DayEnds(List.of(DayEnd.NONE), TransactTimeBounds.NONE);
+  static final DayEnds NONE = new DayEnds(List.of(DayEnd.NONE), TransactTimeBounds.NONE, false);
 
   // The last archived day, and then every later closed day.
   private final List<DayEnd> ends;
   private final int openDay;
   private final TransactTimeBounds transactTimeBounds;
+  private final boolean hasVersion6Rules;
 
-  private DayEnds(List<DayEnd> ends, TransactTimeBounds transactTimeBounds) {
+  private DayEnds(
+      List<DayEnd> ends, TransactTimeBounds transactTimeBounds, boolean hasVersion6Rules) {
+    this.hasVersion6Rules = hasVersion6Rules;
     this.transactTimeBounds = transactTimeBounds;
     this.ends = List.copyOf(ends);
     openDay = ends.getLast().day() + 1;
@@ -35,11 +39,15 @@ final class DayEnds {
   }
 
   DayEnds withEnds(List<DayEnd> newEnds) {
-    return new DayEnds(newEnds, transactTimeBounds);
+    return new DayEnds(newEnds, transactTimeBounds, hasVersion6Rules);
   }
 
   DayEnds withTransactTimeBounds(TransactTimeBounds bounds) {
-    return new DayEnds(ends, bounds);
+    return new DayEnds(ends, bounds, hasVersion6Rules);
+  }
+
+  DayEnds withVersion6Rules() {
+    return hasVersion6Rules ? this : new DayEnds(ends, transactTimeBounds, true);
   }
 
   DayEnds withEnd(DayEnd end) {
@@ -85,7 +93,23 @@ final class DayEnds {
             && request.getDaySource() != DaySource.CALLER
             && (day < openDay || !named)
             && id.equals(request.getClientOrderId());
-    return new DayScope(day, named, comparesTimes ? request.getTransactTimeUs() : Timestamps.NONE);
+    return new DayScope(
+        day,
+        named,
+        comparesTimes ? request.getTransactTimeUs() : Timestamps.NONE,
+        searchesAllDays(request, id) ? new DayScope.RebuiltRetry(request) : null);
+  }
+
+  /**
+   * Returns whether {@code request} may repeat one of a day before its own, with a new transact
+   * time. No such request can have the order ID of an order of the open day.
+   */
+  boolean mayBeRebuiltRetry(OrderRequest request) {
+    return request.isDatedByTransactTime()
+        && hasVersion6Rules
+        && (request.getExpectedOrderId() == OrderIds.NONE
+            || OrderIds.getReportSequence(request.getExpectedOrderId())
+                <= ends.getLast().lastReportSequence());
   }
 
   /**
@@ -93,18 +117,38 @@ final class DayEnds {
    * if its scope has selected {@code use}.
    */
   boolean isAmbiguous(OrderRequest request, FirstUse use) {
-    return request.isDatedByTransactTime()
-        && request.getTransactTimeUs() != use.getRequest().getTransactTimeUs()
-        && (use.getDay() < openDay || getRequestDay(request) <= getArchivedEnd().day());
+    if (!request.isDatedByTransactTime()) {
+      return false;
+    }
+    int requestDay = getRequestDay(request);
+    long timeUs = request.getTransactTimeUs();
+    if (use.getDay() < requestDay) {
+      return true;
+    }
+    if (hasVersion6Rules && (use.isUsedUp() || use.conflictsWith(request))) {
+      // The rejection is final if every later attempt, whatever its day, selects this use too.
+      return transactTimeBounds.findFirstDay(request.getFirm(), timeUs, openDay) > use.getDay();
+    }
+    return timeUs != use.getRequest().getTransactTimeUs()
+        && (use.getDay() < openDay || requestDay <= getArchivedEnd().day());
   }
 
-  /** Returns the first block in which a use of one of the request's IDs concerns the request. */
+  /** Returns the first block of the days whose uses all concern {@code request}. */
   long getFirstBlock(OrderRequest request) {
     return excludesEarlierDays(request) ? getFirstBlock(getRequestDay(request)) : 0;
   }
 
+  /** As above, for {@code id}, one of the IDs in {@code request}. */
+  long getFirstBlock(OrderRequest request, ClientOrderId id) {
+    return searchesAllDays(request, id) ? 0 : getFirstBlock(request);
+  }
+
   long getFirstBlock(DayScope scope) {
-    return scope.named() ? getFirstBlock(scope.requestDay()) : 0;
+    return scope.named() && scope.retry() == null ? getFirstBlock(scope.requestDay()) : 0;
+  }
+
+  private boolean searchesAllDays(OrderRequest request, ClientOrderId id) {
+    return mayBeRebuiltRetry(request) && ends.size() > 1 && id.equals(request.getClientOrderId());
   }
 
   private static boolean excludesEarlierDays(OrderRequest request) {

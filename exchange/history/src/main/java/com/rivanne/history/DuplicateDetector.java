@@ -264,6 +264,14 @@ final class DuplicateDetector {
     };
   }
 
+  /** See {@link RequestIndex#findLaterOriginal}. */
+  Lookup findLaterOriginal(OrderRequest request) {
+    ClientOrderId id = request.getOriginalClientOrderId();
+    undatedRequest.copyFrom(request).setTradingDay(dayEnds.getOpenDay(), DaySource.CALLER);
+    Lookup lookup = findId(undatedRequest, id, Caller.APPLY);
+    return lookup == Lookup.FOUND && !foundUse.mayFollow(request) ? Lookup.ABSENT : lookup;
+  }
+
   /** See {@link IdSearches#addLoopCredit}. */
   void addSearchCredit(int admittedCount) {
     searches.addLoopCredit(admittedCount);
@@ -333,19 +341,19 @@ final class DuplicateDetector {
 
   /** Returns false only if {@code id}, which is not above its firm's highest, is unused. */
   private boolean mightBeUsed(OrderRequest request, ClientOrderId id) {
-    return keys.getIndex().mightContain(hashIndexKey(request, id), dayEnds.getFirstBlock(request))
+    return keys.getIndex().mightContain(hashIndexKey(request, id), dayEnds.getFirstBlock(request, id))
         || mightBeUnlisted(request, id);
   }
 
   /** As {@link #mightBeUsed}, for an ID that the index does not list under its current hash. */
   boolean mightBeUnlisted(OrderRequest request, ClientOrderId id) {
     return (isInUnindexedRange(request, id) && !unusedIds.excludesId(request, id))
-        || mightHaveUnkeyedEntry(request, id, dayEnds.getFirstBlock(request));
+        || mightHaveUnkeyedEntry(request, id, dayEnds.getFirstBlock(request, id));
   }
 
   private boolean isInUnindexedRange(OrderRequest request, ClientOrderId id) {
     int counter = FirmIdTable.getCounter(request.getFirm(), id);
-    return keys.getRisingIds().mightContain(counter, id, dayEnds.getFirstBlock(request));
+    return keys.getRisingIds().mightContain(counter, id, dayEnds.getFirstBlock(request, id));
   }
 
   private boolean mightHaveUnkeyedEntry(OrderRequest request, ClientOrderId id, long firstBlock) {

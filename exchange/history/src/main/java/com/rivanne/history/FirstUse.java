@@ -8,6 +8,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.RequestTerms;
+import com.rivanne.protocol.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ final class FirstUse {
   private long orderSequence;
   private int sendDay;
   private int day;
+  // The firm's transact time, or without one the shard's time.
+  private long creationTimeUs;
   // Whether the request had the ID as its own, and not only as its original ID.
   private boolean ownId;
 
@@ -90,6 +93,8 @@ final class FirstUse {
     ownId = true;
     sendDay = event.lateRequestDay == 0 ? eventDay : event.lateRequestDay;
     request.copyFrom(event.request);
+    creationTimeUs =
+        request.getTransactTimeUs() == Timestamps.NONE ? event.timeUs : request.getTransactTimeUs();
     reason = event.getReason();
     orderSequence =
         event.getType() == EventType.MASS_CANCELLED
@@ -119,6 +124,13 @@ final class FirstUse {
     return !isUsedUp() && !RequestTerms.hasSameTerms(request, retry);
   }
 
+  /** Returns whether this use's request may have been created after {@code other}. */
+  boolean mayFollow(OrderRequest other) {
+    long otherTimeUs = other.getTransactTimeUs();
+    return sendDay > Math.max(1, other.getTradingDay())
+        || (otherTimeUs != Timestamps.NONE && otherTimeUs < creationTimeUs);
+  }
+
   /** Writes a self-contained record, which is only ever kept in memory. */
   void writeTo(ByteWriter writer) {
     request.writeAttributes(writer, 0);
@@ -132,6 +144,7 @@ final class FirstUse {
     writer.writeVarLong(orderSequence);
     writer.writeVarInt(sendDay);
     writer.writeVarInt(day);
+    writer.writeVarLong(creationTimeUs);
   }
 
   void readFrom(ByteReader reader) {
@@ -146,6 +159,7 @@ final class FirstUse {
     orderSequence = reader.readVarLong();
     sendDay = reader.readVarInt();
     day = reader.readVarInt();
+    creationTimeUs = reader.readVarLong();
     ownId = false;
   }
 }

@@ -102,6 +102,24 @@ public final class HistoryDays {
     return dayEnds.getRequestDay(request) <= getArchivedDay() && mightHaveArchivedId(request, id);
   }
 
+  /** See {@link DayEnds#getRequestDay}. */
+  public int getRequestDay(OrderRequest request) {
+    return dayEnds.getRequestDay(request);
+  }
+
+  /** See {@link DayEnds#mayBeRebuiltRetry}. */
+  public boolean mayBeRebuiltRetry(OrderRequest request) {
+    return dayEnds.mayBeRebuiltRetry(request);
+  }
+
+  /** Starts to follow the rules of cluster version 6, which no snapshot records. Idempotent. */
+  public void enableVersion6() {
+    DayEnds enabled = dayEnds.withVersion6Rules();
+    if (!enabled.equals(dayEnds)) {
+      setDayEnds(enabled);
+    }
+  }
+
   public InstrumentIdBounds getInstrumentIdBounds() {
     return duplicates.getInstrumentIdBounds();
   }

@@ -24,6 +24,8 @@ public final class RequestIndex {
   private final Verdict searchedVerdict = new Verdict();
   // Where the answer of the last findResult is.
   private boolean ownUseLogged;
+  // Whether the current request has had a lookup that its verdict does not announce.
+  private boolean hasExtraLookup;
 
   RequestIndex(
       HistoryConfig config,
@@ -63,7 +65,8 @@ public final class RequestIndex {
 
   /** Ends the lookups of a request that the state machine has answered. */
   public void finishRequest(OrderRequest request) {
-    if (loggedVerdicts.getVerdict().needsLookup()) {
+    if (loggedVerdicts.getVerdict().needsLookup() || hasExtraLookup) {
+      hasExtraLookup = false;
       duplicates.releaseSearches(request);
     }
     duplicates.getRecentResults().finishRequest();
@@ -169,6 +172,19 @@ public final class RequestIndex {
     return days.getDayEnds().isOfOpenDay(request)
         ? Lookup.ABSENT
         : findOriginalUse(request, OriginalUse.CLOSED_DAY, OriginalUse.CLOSED_DAY);
+  }
+
+  /**
+   * Finds whether the open day's request under the original ID was first sent on a later day than
+   * {@code request}, or created after its transact time. No verdict has this answer.
+   */
+  public Lookup findLaterOriginal(OrderRequest request) {
+    hasExtraLookup = true;
+    Lookup lookup = duplicates.findLaterOriginal(request);
+    if (lookup == Lookup.PENDING) {
+      workers.suspendApply();
+    }
+    return lookup;
   }
 
   /** Looks up the ID that a cancel or a replace names. */

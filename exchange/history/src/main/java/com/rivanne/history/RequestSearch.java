@@ -76,7 +76,9 @@ final class RequestSearch implements CandidateBlocks.BlockSearch {
 
   /** Takes a use that is no later than those found so far. */
   void addUse(FirstUse use, long useBlock) {
-    if (firstUse == null || (use.getDay() < firstUse.getDay() && scope.prefersUse(use, firstUse))) {
+    if (scope.includesUse(use)
+        && (firstUse == null
+            || (use.getDay() < firstUse.getDay() && scope.prefersUse(use, firstUse)))) {
       firstUse = use;
       blockNumber = useBlock;
     }

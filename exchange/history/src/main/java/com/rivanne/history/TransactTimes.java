@@ -20,10 +20,15 @@ import java.util.function.LongSupplier;
  *   <caption>The result of a request</caption>
  *   <tr><th>Uses of its ID from that day on<th>Result
  *   <tr><td>One has the same transact time<td>That use's
+ *   <tr><td>Otherwise, the first one rejects it, and that day's bound reaches its transact
+ *       time<td>That rejection
  *   <tr><td>Otherwise, a closed day has one, or an archived day
  *       may<td>{@code trading_day_required}
  *   <tr><td>Otherwise, the open day has one<td>That use's
- *   <tr><td>None<td>The request executes
+ *   <tr><td>None, but on an earlier day another session or interface used the ID up, or used it
+ *       with the same terms<td>{@code trading_day_required}
+ *   <tr><td>None<td>The request executes, unless the matching module's {@code RetryGuard} has a
+ *       doubt
  * </table>
  *
  * <ul>
@@ -135,7 +140,8 @@ public final class TransactTimes {
     boundsListener.accept(value);
   }
 
-  private static long computeBoundUs(long timeUs) {
+  /** Returns the highest transact time that a firm's clock can have had at {@code timeUs}. */
+  public static long computeBoundUs(long timeUs) {
     return timeUs == Timestamps.NONE ? Long.MAX_VALUE : timeUs + MAX_CLOCK_LEAD_US;
   }
 }

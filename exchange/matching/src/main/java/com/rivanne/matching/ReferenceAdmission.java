@@ -33,8 +33,14 @@ final class ReferenceAdmission {
 
   /** Returns whether a request with valid references repeats one that was rejected for them. */
   boolean repeatsRejectedRequest(OrderRequest request, Lookup lookup) {
-    return rejections.findRejection(request, days.getOpenDay()) != null
-        && !days.mayRepeatEarlierDay(request, lookup, days.checkArchivedDays(request, lookup));
+    ReferenceRejection stored = rejections.findRejection(request, days.getOpenDay());
+    if (stored == null) {
+      return false;
+    }
+    // Nothing executes before its firm and instrument are added, and only a later day reuses an ID.
+    Reason archiveError =
+        days.mayHaveArchivedReuse(stored) ? days.checkArchivedDays(request, lookup) : Reason.NONE;
+    return !days.mayRepeatEarlierDay(request, lookup, archiveError);
   }
 
   /**

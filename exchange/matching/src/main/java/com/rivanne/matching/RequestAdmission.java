@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RequestIndex;
 import com.rivanne.history.TransactTimes;
+import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -11,6 +12,7 @@ import com.rivanne.protocol.Reason;
 /** The admission of the current cluster version. Owned by the shard's event loop. */
 final class RequestAdmission extends Admission {
   private final ReferenceAdmission references;
+  private final RetryGuard retryGuard;
   private final TransactTimes transactTimes;
   private final RequestIndex requests;
   private final int shardId;
@@ -30,6 +32,7 @@ final class RequestAdmission extends Admission {
     requests = history.getRequests();
     shardId = history.getShard();
     references = new ReferenceAdmission(shard);
+    retryGuard = new RetryGuard(shard);
     transactTimes = history.getDays().getTransactTimes();
   }
 
@@ -74,13 +77,16 @@ final class RequestAdmission extends Admission {
   private boolean needsLogEntry(OrderRequest request, Lookup lookup) {
     return lookup == Lookup.FOUND
         && (transactTimes.isUncovered(request)
+            || (isTracked(request) && !days.isFirstResult(lookup))
             || (days.needsRejectionRecord(request, lookup)
                 && findDayError(request, lookup) == Reason.NONE));
   }
 
   @Override
-  boolean applyRequest(RequestRecord record, ResultListener results) {
+  boolean applyRequest(RequestRecord record, ResultListener listener) {
     OrderRequest request = record.getRequest();
+    ResultListener results =
+        isTracked(request) ? retryGuard.trackRequest(request, listener) : listener;
     boolean inOrder = streams.isInOrder(record);
     Reason referenceError = markets.validateReferences(request, shardId);
     Lookup lookup = referenceError == Reason.NONE ? requests.findResult(request) : Lookup.ABSENT;
@@ -105,12 +111,19 @@ final class RequestAdmission extends Admission {
     return true;
   }
 
+  private boolean isTracked(OrderRequest request) {
+    return request.hasExtension()
+        && days.hasVersion6Rules()
+        && UnconfirmedRequests.isNumbered(request);
+  }
+
   /**
    * Returns true only if {@link #screenRequest} would only track its ID and pass {@code request},
    * given that it is in order, has valid references and has an unused ID.
    */
   private boolean isOrdinary(OrderRequest request) {
     return request.getTradingDay() <= maxOrdinaryDay
+        && (request.getTradingDay() == maxOrdinaryDay || maxOrdinaryDay == 1 || !request.hasOriginalId())
         && !request.isDatedByTransactTime()
         && !request.hasOptionsOrExtension()
         && !isSelfNamingCancel(request)
@@ -150,6 +163,7 @@ final class RequestAdmission extends Admission {
         if (days.needsRejectionRecord(request, lookup)) {
           days.recordUsedIdRejection(request, lookup);
         }
+        days.recordChangeRejection(request, lookup);
       }
       return Screening.ANSWERED;
     }
@@ -158,20 +172,26 @@ final class RequestAdmission extends Admission {
       results.onResult(refusal, OrderIds.NONE, 0);
       return Screening.ANSWERED;
     }
+    Lookup doubt = days.hasVersion6Rules() ? retryGuard.findDoubt(request) : Lookup.ABSENT;
+    if (doubt != Lookup.ABSENT) {
+      return refuseIfFound(doubt, results);
+    }
     days.trackIdReuse(request);
     if (isPremature(request)) {
       rejectFutureRequest(request, lookup, results);
     } else if (request.isResolveOnly() || isSelfNamingCancel(request)) {
+      days.recordUsedUpOwnId(request);
       engine.useUpOwnId(request, results);
     } else {
-      return request.isDatedByTransactTime() ? screenOriginal(request, results) : Screening.PASSED;
+      return request.isDatedByTransactTime()
+          ? refuseIfFound(engine.findAmbiguousOriginal(request), results)
+          : Screening.PASSED;
     }
     streams.advanceStream(record);
     return Screening.ANSWERED;
   }
 
-  private Screening screenOriginal(OrderRequest request, ResultListener results) {
-    Lookup ambiguous = engine.findAmbiguousOriginal(request);
+  private static Screening refuseIfFound(Lookup ambiguous, ResultListener results) {
     if (ambiguous == Lookup.FOUND) {
       results.onResult(Reason.TRADING_DAY_REQUIRED, OrderIds.NONE, 0);
       return Screening.ANSWERED;
@@ -183,7 +203,11 @@ final class RequestAdmission extends Admission {
   @Override
   Reason findDayError(OrderRequest request, Lookup lookup) {
     Reason archiveError = days.checkArchivedDays(request, lookup);
-    return archiveError == Reason.NONE && days.isRejectionUnrecordable(request, lookup)
+    // A closed day's rejection states that day's order, which would hide a live one.
+    return archiveError == Reason.NONE
+            && (days.isRejectionUnrecordable(request, lookup)
+                || (days.isUnrecordedChangeRejection(request, lookup)
+                    && markets.findOriginalOrder(request) != OrderStore.NONE))
         ? Reason.TRADING_DAY_REQUIRED
         : archiveError;
   }

@@ -26,6 +26,7 @@ final class ShardComponents {
   final RevocationTable revocations = new RevocationTable();
   final CheckpointTable checkpoints = new CheckpointTable(revocations, this::getRules);
   final ReferenceRejections referenceRejections = new ReferenceRejections();
+  final UnconfirmedRequests unconfirmedRequests = new UnconfirmedRequests();
   final OrderQueries queries;
   final MatchingEngine engine;
   final Auctions auctions;
@@ -70,6 +71,7 @@ final class ShardComponents {
     }
     if (rules.hasVersion6Rules()) {
       auctions.enableVersion6(days::getSchedule);
+      days.enableVersion6();
     }
   }
 
@@ -135,5 +137,6 @@ final class ShardComponents {
       commands.getChanges().startDueChanges(day + 1);
     }
     engine.getExposures().startDay();
+    unconfirmedRequests.endDay();
   }
 }

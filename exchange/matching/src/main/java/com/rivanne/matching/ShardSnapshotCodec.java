@@ -48,6 +48,7 @@ final class ShardSnapshotCodec {
     var busts = shard.history.getRecorder().getBusts();
     var premature = days.getPrematureRequests();
     var usedIds = days.getUsedIdRejections();
+    var unconfirmed = shard.unconfirmedRequests;
     var exposures = shard.engine.getExposures();
     var tradedValues = exposures.getTradedValues();
     var credit = exposures.getCredit();
@@ -71,6 +72,7 @@ final class ShardSnapshotCodec {
         new Section("premature-requests", premature::captureState, premature::restoreState),
         new Section("used-id-rejections", usedIds::captureState, usedIds::restoreState),
         new Section("reference-rejections", references::captureState, references::restoreState),
+        new Section("unconfirmed-requests", unconfirmed::captureState, unconfirmed::restoreState),
         new Section("scan-limiter", scanLimiter::captureState, scanLimiter::restoreState),
         new Section("id-bounds", idBounds::captureState, idBounds::restoreState),
         new Section("id-reuse-days", idReuseDays::captureState, idReuseDays::restoreState),

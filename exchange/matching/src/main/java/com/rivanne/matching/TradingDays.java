@@ -12,6 +12,7 @@ import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -49,6 +50,7 @@ public final class TradingDays {
   private long requiredSealEpoch;
   // Zero until a day is archived, because a client that does not know the day sends 0.
   private int firstRetainedDay;
+  private boolean hasVersion6Rules;
 
   TradingDays(
       ShardEpochs epochs,
@@ -60,6 +62,16 @@ public final class TradingDays {
     this.history = history;
     requests = history.getRequests();
     this.canceller = canceller;
+  }
+
+  /** Starts to follow the rules of cluster version 6, which no snapshot records. Idempotent. */
+  void enableVersion6() {
+    hasVersion6Rules = true;
+    history.getDays().enableVersion6();
+  }
+
+  boolean hasVersion6Rules() {
+    return hasVersion6Rules;
   }
 
   /** Returns the latest day that every shard is known to have opened, which clients may use. */
@@ -84,6 +96,9 @@ public final class TradingDays {
    * @param lookup what {@code findResult} has just returned for {@code request}
    */
   Reason checkArchivedDays(OrderRequest request, Lookup lookup) {
+    if (hasVersion6Rules && isUsedIdRejection(request, lookup) && hasUsedIdRejection(request)) {
+      return Reason.NONE;
+    }
     if (request.isDatedByTransactTime()) {
       return mayRepeatUnknownRequest(request, lookup) ? Reason.TRADING_DAY_REQUIRED : Reason.NONE;
     }
@@ -113,7 +128,7 @@ public final class TradingDays {
   }
 
   private boolean mayRepeatUnknownRequest(OrderRequest request, Lookup lookup) {
-    return lookup == Lookup.FOUND
+    return lookup == Lookup.FOUND && (!hasVersion6Rules || isFirstResult(lookup))
         ? requests.getFoundReason() == Reason.TRADING_DAY_REQUIRED
         : history.getDays().mightBeOfArchivedDay(request, request.getClientOrderId());
   }
@@ -184,14 +199,54 @@ public final class TradingDays {
 
   /** Call when a log entry answers {@code request} from the history, as {@code lookup} found it. */
   void recordUsedIdRejection(OrderRequest request, Lookup lookup) {
-    if (!isUsedIdRejection(request, lookup)) {
-      return;
+    if (isUsedIdRejection(request, lookup)) {
+      recordRejection(request, requests.getFoundDay());
     }
-    int recordedDay = usedIdRejections.findRecordedDay(request, requests.getFoundDay());
+  }
+
+  /** Call when {@code request} uses its own ID up, which its retries will find as a rejection. */
+  void recordUsedUpOwnId(OrderRequest request) {
+    if (isTimedChange(request)
+        || (hasVersion6Rules
+            && !request.isDatedByCaller()
+            && mayBeOfEarlierDay(request, openDay)
+            && mightConcernIdBefore(openDay, request))) {
+      recordRejection(request, openDay);
+    }
+  }
+
+  /**
+   * Returns whether {@code lookup} found a closed day's rejection of a cancel or replace that the
+   * day is not known to have given. The request may then be a new one from a clock that is behind.
+   */
+  boolean isUnrecordedChangeRejection(OrderRequest request, Lookup lookup) {
+    return isRejectedTimedChange(request, lookup)
+        && requests.getFoundDay() < openDay
+        && usedIdRejections.findRecordedDay(request, requests.getFoundDay())
+            == RejectionTable.NOT_REJECTED;
+  }
+
+  /** Call when a log entry answers {@code request} from the history, as {@code lookup} found it. */
+  void recordChangeRejection(OrderRequest request, Lookup lookup) {
+    if (isRejectedTimedChange(request, lookup) && requests.getFoundDay() == openDay) {
+      recordRejection(request, openDay);
+    }
+  }
+
+  private boolean isRejectedTimedChange(OrderRequest request, Lookup lookup) {
+    return lookup == Lookup.FOUND && isTimedChange(request) && !isFirstResult(lookup);
+  }
+
+  private boolean isTimedChange(OrderRequest request) {
+    return hasVersion6Rules && request.isDatedByTransactTime() && request.hasOriginalId();
+  }
+
+  private void recordRejection(OrderRequest request, int day) {
+    int recordedDay = usedIdRejections.findRecordedDay(request, day);
     if (recordedDay == RejectionTable.NOT_REJECTED
         ? usedIdRejections.hasCapacity(request.getFirm())
         : getRequestDay(request) < recordedDay) {
-      usedIdRejections.addRequest(request, requests.getFoundDay(), getRequestDay(request));
+      usedIdRejections.addRequest(request, day, getRequestDay(request));
     }
   }
 
@@ -203,13 +258,19 @@ public final class TradingDays {
     if (!isUsedIdRejection(request, lookup)) {
       return false;
     }
-    int day = requests.getFoundDay();
-    HistoryDays days = history.getDays();
-    return (days.mightHaveIdBefore(day, request, request.getClientOrderId())
-            || (request.hasOriginalId()
-                && getRequestDay(request) < day
-                && days.mightHaveIdBefore(day, request, request.getOriginalClientOrderId())))
+    // A request that names an archived day is refused whatever its ID, unless the use is as old.
+    return (request.isDatedByCaller()
+            ? getRequestDay(request) < requests.getFoundSendDay()
+            : mightConcernIdBefore(requests.getFoundDay(), request))
         && !isRecordedThroughRequestDay(request);
+  }
+
+  private boolean mightConcernIdBefore(int day, OrderRequest request) {
+    HistoryDays days = history.getDays();
+    return days.mightHaveIdBefore(day, request, request.getClientOrderId())
+        || (request.hasOriginalId()
+            && getRequestDay(request) < day
+            && days.mightHaveIdBefore(day, request, request.getOriginalClientOrderId()));
   }
 
   /** As {@link #needsRejectionRecord}, if there is no capacity for that record. */
@@ -223,9 +284,14 @@ public final class TradingDays {
   private boolean isUsedIdRejection(OrderRequest request, Lookup lookup) {
     return lookup == Lookup.FOUND
         && !isFirstResult(lookup)
-        && request.getDaySource() != DaySource.CALLER
-        && !request.isDatedByTransactTime()
-        && requests.getFoundDay() > 1;
+        && mayBeOfEarlierDay(request, requests.getFoundDay());
+  }
+
+  /** Returns whether a day before {@code day} may have decided an attempt of {@code request}. */
+  private boolean mayBeOfEarlierDay(OrderRequest request, int day) {
+    return request.isDatedByCaller() || request.isDatedByTransactTime()
+        ? hasVersion6Rules && getRequestDay(request) < day
+        : day > 1;
   }
 
   private boolean isRecordedThroughRequestDay(OrderRequest request) {
@@ -243,8 +309,10 @@ public final class TradingDays {
         && getRequestDay(request) >= Math.min(recordedDay, firstRetainedDay);
   }
 
-  private static int getRequestDay(OrderRequest request) {
-    return Math.max(1, request.getTradingDay());
+  private int getRequestDay(OrderRequest request) {
+    return request.isDatedByTransactTime()
+        ? history.getDays().getRequestDay(request)
+        : Math.max(1, request.getTradingDay());
   }
 
   RejectionTable getUsedIdRejections() {
@@ -260,7 +328,12 @@ public final class TradingDays {
         && (isFirstResult(lookup) || archiveError != Reason.NONE);
   }
 
-  private boolean isFirstResult(Lookup lookup) {
+  /** Returns whether an attempt after {@code rejection} may have executed on an archived day. */
+  boolean mayHaveArchivedReuse(ReferenceRejection rejection) {
+    return !hasVersion6Rules || rejection.tradingDay() + 1 < firstRetainedDay;
+  }
+
+  boolean isFirstResult(Lookup lookup) {
     // These two rejections show another request under the ID, and nothing about this one.
     return lookup == Lookup.FOUND
         && requests.getFoundReason() != Reason.DUPLICATE_CLIENT_ORDER_ID

@@ -52,6 +52,19 @@ class ReferenceRejectionsTest {
   }
 
   @Test
+  void shouldKeepARejectionWhoseIdIsBelowThoseOfAnArchivedDay() {
+    getReason(createBuy("z", 1, 100).setTradingDay(1));
+    shard.announceDays(1, 0, Timestamps.NONE);
+    OrderRequest cancel =
+        createCancel("a", "b").setInstrumentId(NEW_INSTRUMENT_ID).setTradingDay(2, DaySource.UNKNOWN);
+    assertThat(getReason(cancel)).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+    openListing();
+    shard.announceDays(1, 1, Timestamps.NONE);
+
+    assertThat(getReason(cancel)).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+  }
+
+  @Test
   void shouldKeepTheTransactTimeOfEveryRejectedRepeat() {
     getReason(createOrder("a", DaySource.TRANSACT_TIME, 1, 50));
     openListing();

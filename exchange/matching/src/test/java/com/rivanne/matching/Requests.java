@@ -1,6 +1,7 @@
 package com.rivanne.matching;
 
 import com.rivanne.protocol.Action;
+import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
@@ -37,5 +38,13 @@ final class Requests {
   static OrderRequest createReplace(String originalId, OrderRequest terms) {
     terms.getOriginalClientOrderId().setText(originalId);
     return terms.setAction(Action.REPLACE);
+  }
+
+  /** Makes {@code request} one of a session that has the results before {@code confirmedNumber}. */
+  static OrderRequest numberRequest(OrderRequest request, long number, long confirmedNumber) {
+    return request
+        .setExtensionValue(ExtensionField.SESSION_KEY, 1)
+        .setExtensionValue(ExtensionField.REQUEST_NUMBER, number)
+        .setExtensionValue(ExtensionField.CONFIRMED_NUMBER, confirmedNumber);
   }
 }

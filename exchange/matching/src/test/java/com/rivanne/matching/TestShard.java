@@ -78,13 +78,17 @@ final class TestShard implements ReportSink {
   }
 
   TestShard(long seed, ShardLimits limits, int clusterVersion) {
+    this(seed, new ShardConfig(FIRM_COUNT, INSTRUMENTS, limits), clusterVersion);
+  }
+
+  TestShard(long seed, ShardConfig config, int clusterVersion) {
     simulator = new Simulator(seed);
     host = simulator.startNode(0, 1);
     disk = new MemoryDisk(seed);
     store = new SnapshotStore(disk.getRoot());
     startState(null);
     applyEntry(ShardEntries.encodeRaiseVersion(clusterVersion));
-    applyEntry(ShardEntries.encodeConfigure(new ShardConfig(FIRM_COUNT, INSTRUMENTS, limits)));
+    applyEntry(ShardEntries.encodeConfigure(config));
   }
 
   static RequestRecord createRecord(

@@ -306,7 +306,10 @@ class TradingDaysTest {
     long otherId = submitNamed(createOrder("5"), 2).value();
 
     assertThat(submitNamed(createCancel("2", "1"), 1).reason()).isEqualTo(Reason.ORDER_NOT_LIVE);
-    assertThat(submitRequest(createCancel("6", "5").setTradingDay(1, DaySource.SESSION)).value())
+    // It may mean an order of day 1 that never arrived.
+    assertThat(submitRequest(createCancel("6", "5").setTradingDay(1, DaySource.SESSION)).reason())
+        .isEqualTo(Reason.TRADING_DAY_REQUIRED);
+    assertThat(submitRequest(createCancel("6", "5").setTradingDay(2, DaySource.SESSION)).value())
         .isEqualTo(otherId);
     assertThat(shard.queryOrder(1, 0, "1"))
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("terms")

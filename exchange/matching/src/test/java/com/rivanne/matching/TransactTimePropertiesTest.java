@@ -10,8 +10,10 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Timestamps;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -29,9 +31,11 @@ class TransactTimePropertiesTest {
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<Use> uses = new ArrayList<>();
   private final Set<Message> executedMessages = new HashSet<>();
+  private final Map<Duplicate, Integer> earliestDaysByDuplicate = new HashMap<>();
   private final Set<String> outcomes = new HashSet<>();
   private SplittableRandom random;
   private long clockUs = 1_000_000;
+  private long requestNumber;
   private int lastId;
   private int openDay = 1;
   private int archivedDay;
@@ -39,6 +43,8 @@ class TransactTimePropertiesTest {
   private record Message(int firm, int id, long quantity, long transactTimeUs) {}
 
   private record Attempt(Message message, int day) {}
+
+  private record Duplicate(Use use, long quantity) {}
 
   private record Use(Message message, int day, long orderId) {}
 
@@ -77,7 +83,9 @@ class TransactTimePropertiesTest {
 
   private OrderRequest toRequest(Attempt attempt) {
     Message message = attempt.message();
-    return createBuy(Integer.toString(message.id()), message.quantity(), 100)
+    OrderRequest order = createBuy(Integer.toString(message.id()), message.quantity(), 100);
+    // The session confirms each result at once. RetryModelTest loses results.
+    return Requests.numberRequest(order, ++requestNumber, requestNumber)
         .setFirm(message.firm())
         .setTransactTimeUs(message.transactTimeUs())
         .setTradingDay(attempt.day(), DaySource.TRANSACT_TIME);
@@ -92,12 +100,7 @@ class TransactTimePropertiesTest {
   /** Takes only the ID of a new order from {@code actual}. */
   private Result decide(Attempt attempt, Result actual) {
     Message message = attempt.message();
-    int firstDay =
-        attempts.stream()
-            .filter(earlier -> earlier.message().firm() == message.firm())
-            .filter(earlier -> earlier.message().transactTimeUs() >= message.transactTimeUs())
-            .mapToInt(Attempt::day)
-            .reduce(attempt.day(), Math::min);
+    int firstDay = findCoveringDay(message, attempt.day());
     List<Use> firmUses =
         uses.stream().filter(use -> use.message().firm() == message.firm()).toList();
     List<Use> candidates =
@@ -107,17 +110,18 @@ class TransactTimePropertiesTest {
             .toList();
     for (Use use : candidates.reversed()) {
       if (use.message().transactTimeUs() == message.transactTimeUs()) {
-        return repeatResult(use, message);
+        return repeatResult(use, message, firstDay);
       }
     }
     if (!candidates.isEmpty()) {
-      return candidates.getFirst().day() < openDay || firstDay <= archivedDay
-          ? requireDay("ambiguous")
-          : repeatResult(candidates.getFirst(), message);
+      Use use = candidates.getFirst();
+      boolean isCertain =
+          use.message().quantity() == message.quantity()
+              ? use.day() == openDay && firstDay > archivedDay
+              : findCoveringDay(message, openDay) <= use.day();
+      return isCertain ? repeatResult(use, message, firstDay) : requireDay("ambiguous");
     }
-    if (firstDay <= archivedDay
-        && firmUses.stream()
-            .anyMatch(use -> use.day() <= archivedDay && use.message().id() >= message.id())) {
+    if (mayBeArchived(message, firstDay)) {
       return requireDay("archived");
     }
     outcomes.add("executed");
@@ -127,7 +131,35 @@ class TransactTimePropertiesTest {
     return new Result(Reason.NONE, actual.orderId());
   }
 
-  private Result repeatResult(Use use, Message message) {
+  private int findCoveringDay(Message message, int latestDay) {
+    return attempts.stream()
+        .filter(earlier -> earlier.message().firm() == message.firm())
+        .filter(earlier -> earlier.message().transactTimeUs() >= message.transactTimeUs())
+        .mapToInt(Attempt::day)
+        .reduce(latestDay, Math::min);
+  }
+
+  private boolean mayBeArchived(Message message, int firstDay) {
+    return firstDay <= archivedDay && mayBeUsedThrough(message, archivedDay);
+  }
+
+  private boolean mayBeUsedThrough(Message message, int day) {
+    return uses.stream()
+        .filter(use -> use.message().firm() == message.firm())
+        .anyMatch(use -> use.day() <= day && use.message().id() >= message.id());
+  }
+
+  private Result repeatResult(Use use, Message message, int firstDay) {
+    if (use.message().quantity() != message.quantity()) {
+      var duplicate = new Duplicate(use, message.quantity());
+      int earliestDay = earliestDaysByDuplicate.getOrDefault(duplicate, Integer.MAX_VALUE);
+      if (mayBeArchived(message, firstDay) && firstDay < earliestDay) {
+        return requireDay("archived");
+      }
+      if (firstDay < use.day()) {
+        earliestDaysByDuplicate.merge(duplicate, firstDay, Math::min);
+      }
+    }
     outcomes.add(use.day() < openDay ? "closed day" : "open day");
     return use.message().quantity() == message.quantity()
         ? new Result(Reason.NONE, use.orderId())

@@ -13,6 +13,7 @@ import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,8 @@ class TransactTimeTest {
   private int openDay = 1;
   private int archivedDay;
   private long shardTimeUs;
+  // Of a session that confirms each result before its next request.
+  private long requestNumber;
 
   private record Answer(Reason reason, long value, int day) {}
 
@@ -60,7 +63,8 @@ class TransactTimeTest {
     shard.restartFromSnapshot();
     closeDay();
 
-    assertThat(submitTimed(createOrder("1").setQuantity(9), 200)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(createOrder("1").setQuantity(9), 200))
+        .isEqualTo(new Answer(Reason.DUPLICATE_CLIENT_ORDER_ID, OrderIds.NONE, 1));
   }
 
   @Test
@@ -78,7 +82,8 @@ class TransactTimeTest {
     shard.restartFromSnapshot();
 
     assertThat(submitTimed(createOrder("1"), wrongUnitUs)).isEqualTo(first);
-    assertThat(submitTimed(createOrder("1").setQuantity(9), wrongYearUs)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(createOrder("1").setQuantity(9), wrongYearUs).reason())
+        .isEqualTo(Reason.DUPLICATE_CLIENT_ORDER_ID);
     assertAccepted(submitTimed(createOrder("2"), HOUR_US + 1));
     archiveThrough(2);
     assertThat(submitTimed(createOrder("1"), wrongUnitUs)).isEqualTo(DAY_REQUIRED);
@@ -125,6 +130,17 @@ class TransactTimeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "No shard keeps the archived IDs; see journal/bugs/fix/retry-with-a-new-transact-time.md")
+  void retryOfAnArchivedOrderOfAnotherInterfaceIsNotExecuted() {
+    assertAccepted(submitRequest(createOrder("1"), DaySource.UNKNOWN, 1));
+    closeDay();
+    archiveThrough(1);
+
+    assertThat(submitTimed(createOrder("1"), 100)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
   void dayAboveTheOpenOneIsClamped() {
     assertAccepted(
         submitRequest(createOrder("1").setTransactTimeUs(1), DaySource.TRANSACT_TIME, 9));
@@ -146,12 +162,14 @@ class TransactTimeTest {
   }
 
   @Test
-  void clockStepBackDoesNotPreventACancel() {
+  void cancelThatIsOlderThanTheOrderNeedsItsOrderId() {
     submitTimed(createOrder("1"), 100);
     closeDay();
     Answer order = submitTimed(createOrder("2"), 200);
 
-    assertThat(submitTimed(createCancel("3", "2"), 50)).isEqualTo(order);
+    assertThat(submitTimed(createCancel("3", "2"), 50)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(createCancel("3", "2").setExpectedOrderId(order.value()), 50))
+        .isEqualTo(order);
   }
 
   @ParameterizedTest
@@ -268,6 +286,9 @@ class TransactTimeTest {
   }
 
   private Answer submitRequest(OrderRequest request, DaySource source, int day) {
+    if (source == DaySource.TRANSACT_TIME) {
+      Requests.numberRequest(request, ++requestNumber, requestNumber);
+    }
     TestShard.Result result = shard.submitRequest(request.setTradingDay(day, source));
     return new Answer(result.reason(), result.orderId(), shard.getLastResultDay());
   }

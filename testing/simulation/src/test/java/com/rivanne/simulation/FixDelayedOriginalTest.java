@@ -42,8 +42,8 @@ class FixDelayedOriginalTest extends FixScenario {
 
     assertMessages(observer.received, "150=0", "150=C");
     assertThat(listRefusals()).containsExactly(UNKNOWN);
-    // This one follows the Heartbeat that confirms the day.
-    buyer.sendMessage(ORDER);
+    // This one follows the Heartbeat that confirms the day, and has other terms.
+    buyer.sendMessage(ORDER.replace("38=10", "38=20"));
     runFor(10);
     assertMessages(observer.received, "150=0", "150=C", "150=0");
   }

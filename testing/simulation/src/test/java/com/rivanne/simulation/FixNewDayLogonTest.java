@@ -211,8 +211,9 @@ class FixNewDayLogonTest extends FixScenario {
 
     buyer.sendMessage(ORDER + "b");
     buyer.session.setNextSenderMsgSeqNum(buyer.session.getExpectedSenderNum() + 1);
-    buyer.sendMessage(MASS_CANCEL);
-    buyer.sendMessage(ORDER + "a");
+    // Other terms, because another session has used these IDs.
+    buyer.sendMessage(MASS_CANCEL + "|54=1");
+    buyer.sendMessage(ORDER.replace("38=1", "38=2") + "a");
     runFor(3);
 
     assertThat(countMessages("35=r|533=1|58=")).isOne();

@@ -316,7 +316,8 @@ class FixSessionTest extends FixScenario {
     buyer.dropConnection(true);
     closeFirstDay(true);
     var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
-    assertAnswers(other, "35=D|11=today|55=SIM0|54=1|40=2|44=10|38=5", "150=0");
+    // Without its day, it could be the order that the unanswered cancel has preceded.
+    assertAnswers(other, "35=D|11=today|7005=2|55=SIM0|54=1|40=2|44=10|38=5", "150=0");
     buyer.logonFields.put(7003, "NOW");
 
     expectMessages(

@@ -128,8 +128,8 @@ class FixVenueClockTest extends FixScenario {
     SimulatedInitiator initiator = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
     assertAnswers(initiator, firstOrder, "150=I|39=C");
     assertAnswers(initiator, firstMassCancel, "35=r|58=trading_day 1");
-    assertAnswers(initiator, MASS_CANCEL, "35=r|58=");
-    assertAnswers(initiator, ORDER, "150=0");
+    assertAnswers(initiator, MASS_CANCEL + "|54=1", "35=r|58=");
+    assertAnswers(initiator, ORDER + "|18=6", "150=0");
   }
 
   private void setClockErrors(Duration error) {

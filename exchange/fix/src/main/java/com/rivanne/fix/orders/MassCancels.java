@@ -4,6 +4,7 @@ import com.rivanne.client.ClientSession;
 import com.rivanne.client.MassCancel;
 import com.rivanne.client.MassCancelResult;
 import com.rivanne.fix.message.FixRequest;
+import com.rivanne.fix.session.ConfirmationTracker;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
@@ -14,6 +15,7 @@ import java.util.List;
 final class MassCancels {
   private final ClientSession client;
   private final OrderSubmitter submitter;
+  private final ConfirmationTracker confirmations;
   private final ShardQueues submissions;
   private final ShardDays days;
   private final DirectAnswers answers;
@@ -27,6 +29,7 @@ final class MassCancels {
       AnswerSequencer sequencer) {
     client = context.client();
     submitter = context.submitter();
+    confirmations = context.confirmations();
     this.submissions = submissions;
     this.days = days;
     this.answers = answers;
@@ -39,6 +42,7 @@ final class MassCancels {
     answers.addRequest(request, Math.max(request.getWeight(), shardRequests.size()));
     List<MassCancelResult> results = new ArrayList<>();
     for (OrderRequest shardRequest : shardRequests) {
+      confirmations.stampRequest(shardRequest);
       int shard = referenceData.findShard(shardRequest);
       // A later mass status waits for this.
       ShardQueues.Entry position = sequencer.reserveAnswer(shard);
@@ -47,6 +51,9 @@ final class MassCancels {
             days.recordOpenDay(shard, day);
             results.add(new MassCancelResult(massCancel, reason, cancelledCount, day));
             if (results.size() == shardRequests.size()) {
+              if (hidesExecution(results)) {
+                confirmations.onUnknownResult();
+              }
               sendAnswer(
                   request,
                   results.stream().reduce(MassCancelResult::mergeWith).orElseThrow(),
@@ -62,6 +69,13 @@ final class MassCancels {
                 submitter.attemptRequest(shardRequest, callback);
               });
     }
+  }
+
+  /** Returns whether the merged answer asks for a retry, although a shard may have executed it. */
+  private static boolean hidesExecution(List<MassCancelResult> results) {
+    return results.stream().anyMatch(result -> !result.reason().getStatus().isFinal())
+        && results.stream()
+            .anyMatch(result -> result.reason() == Reason.NONE || result.reason() == Reason.TIMEOUT);
   }
 
   private void sendAnswer(FixRequest request, MassCancelResult result, int currentDay) {

@@ -108,6 +108,15 @@ public final class OrderEntry {
     return answers.getOldestPendingSequence();
   }
 
+  /** As {@link #getOldestPendingSequence}, but an accepted request counts until its report. */
+  public int getOldestUnansweredSequence() {
+    return Math.min(getOldestPendingSequence(), tracker.getOldestUnreportedSequence());
+  }
+
+  public boolean hasUnansweredRequests() {
+    return getPendingWeight() > 0;
+  }
+
   public List<FailedReplace> listFailedReplaces() {
     return failedRequests.listRecentReplaces();
   }

@@ -5,6 +5,7 @@ import com.rivanne.fix.message.InvalidFieldException;
 import com.rivanne.fix.orders.DirectAnswers.OpenRequest;
 import com.rivanne.fix.reports.FoundOrder;
 import com.rivanne.fix.reports.ReportRelay;
+import com.rivanne.fix.session.ConfirmationTracker;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderRequests {
   private final OrderSubmitter submitter;
   private final ReportRelay relay;
+  private final ConfirmationTracker confirmations;
   private final ShardQueues submissions;
   private final ShardDays days;
   private final RequestTracker tracker;
@@ -36,6 +38,7 @@ final class OrderRequests {
       DirectAnswers answers) {
     submitter = context.submitter();
     relay = context.relay();
+    confirmations = context.confirmations();
     this.submissions = submissions;
     this.days = days;
     this.tracker = tracker;
@@ -44,6 +47,7 @@ final class OrderRequests {
   }
 
   void startRequest(OpenRequest open, OrderRequest order) {
+    confirmations.stampRequest(order);
     TrackedRequest tracked = tracker.addRequest(open);
     submissions.addEntry(open.order().shard()).runInOrder(() -> submitRequest(tracked, order));
   }

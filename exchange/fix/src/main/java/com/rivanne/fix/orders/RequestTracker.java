@@ -44,6 +44,14 @@ final class RequestTracker implements ReportRelay.Gate {
     return unreportedWeight;
   }
 
+  /** Returns Integer.MAX_VALUE if no request waits for its report. */
+  int getOldestUnreportedSequence() {
+    return unreportedRequests.values().stream()
+        .mapToInt(tracked -> tracked.findFirstAttempt().open.request().sequence())
+        .min()
+        .orElse(Integer.MAX_VALUE);
+  }
+
   TrackedRequest addRequest(OpenRequest open) {
     TrackedRequest tracked = new TrackedRequest(open);
     tracked.predecessor = unfinishedRequests.get(open.order().key());

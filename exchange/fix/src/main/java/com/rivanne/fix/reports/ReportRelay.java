@@ -145,6 +145,11 @@ public final class ReportRelay {
     return output == null || !uncertainShards.isEmpty();
   }
 
+  /** Returns whether every report that preceded the stream's start has been sent. */
+  public boolean hasRecovered() {
+    return output != null && recoveringShards.isEmpty();
+  }
+
   /** Returns how many reports have entered the order cache. */
   public long getReceivedCount() {
     return receivedCount;

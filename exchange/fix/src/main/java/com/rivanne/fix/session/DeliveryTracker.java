@@ -50,6 +50,7 @@ public final class DeliveryTracker {
   private final FixEngine engine;
   private final RecentMessages messages;
   private final ReportRelay relay;
+  private final Runnable probeListener;
   private final Deque<SentReport> unconfirmedReports = new ArrayDeque<>();
   private ResumePoints confirmedPoints;
   // What the previous connection sent after the confirmed position, or null if that is not known.
@@ -73,7 +74,9 @@ public final class DeliveryTracker {
       FixEngine engine,
       RecentMessages messages,
       ReportRelay relay,
-      SessionState state) {
+      SessionState state,
+      Runnable probeListener) {
+    this.probeListener = probeListener;
     this.loop = loop;
     this.engine = engine;
     this.messages = messages;
@@ -160,13 +163,14 @@ public final class DeliveryTracker {
             relay.getRelayedSequences(),
             getOldestUnconfirmedRequest());
     oldestRequestSequence = NO_REQUEST;
+    probeListener.run();
     probedAtNs = loop.getTimeNs();
     engine.sendTestRequest(Integer.toString(sequence));
   }
 
-  public void onTick(boolean hasUnconfirmedRejects) {
+  public void onTick(boolean needsProbe) {
     boolean unconfirmed =
-        hasUnconfirmedRejects || hasUnconfirmedReports() || oldestRequestSequence != NO_REQUEST;
+        needsProbe || hasUnconfirmedReports() || oldestRequestSequence != NO_REQUEST;
     if (unconfirmed && probe == null && loop.getTimeNs() - probedAtNs >= PROBE_INTERVAL_NS) {
       sendProbe();
     } else if (probe != null && loop.getTimeNs() - probedAtNs >= PROBE_TIMEOUT_NS) {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyId the history to which the positions belong
  * @param firm the last Logon's {@link SessionOptions#firm}, or {@link #UNKNOWN_FIRM}
  * @param unconfirmedRejects those that the next connection must repeat
+ * @param confirmedRequests tells the shards which requests can have no retry
  * @param failedReplaces the latest ones, oldest first, whose ClOrdIDs a later request may name
  * @param resumePoints the latest is the position through which the initiator has its reports
  * @param unconfirmedReports every report that was sent after that position, or null if not known
@@ -44,6 +45,7 @@ public record SessionState(
     int firm,
     List<StoredReject> unconfirmedRejects,
     Refusals refusals,
+    ConfirmedRequests confirmedRequests,
     List<FailedReplace> failedReplaces,
     ResumePoints resumePoints,
     @Nullable List<SentReport> unconfirmedReports) {
@@ -62,11 +64,12 @@ public record SessionState(
           UNKNOWN_FIRM,
           List.of(),
           Refusals.NONE,
+          ConfirmedRequests.NONE,
           List.of(),
           ResumePoints.of(new long[0]),
           List.of());
 
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
   // Has no history ID or failed replaces, and the confirmed position as its only resume point.
   private static final int OLDEST_FORMAT_VERSION = 2;
 
@@ -84,6 +87,8 @@ public record SessionState(
     if (version == 5) {
       skipClockOffsets(reader);
     }
+    ConfirmedRequests confirmedRequests =
+        version >= 7 ? ConfirmedRequests.readFrom(reader) : ConfirmedRequests.NONE;
     StoredReject[] rejects = new StoredReject[version >= 6 ? reader.readCount() : 0];
     Arrays.setAll(rejects, _ -> StoredReject.readFrom(reader));
     FailedReplace[] replaces =
@@ -114,6 +119,7 @@ public record SessionState(
         firm,
         List.of(rejects),
         refusals,
+        confirmedRequests,
         failedReplaces,
         points,
         reports);
@@ -135,6 +141,7 @@ public record SessionState(
     writer.writeVarLong(historyId);
     writer.writeVarInt(firm + 1);
     refusals.writeTo(writer);
+    confirmedRequests.writeTo(writer);
     writer.writeVarInt(unconfirmedRejects.size());
     unconfirmedRejects.forEach(reject -> reject.writeTo(writer));
     writer.writeVarInt(failedReplaces.size());
@@ -202,6 +209,7 @@ public record SessionState(
         firm,
         List.of(),
         Refusals.NONE,
+        confirmedRequests,
         failedReplaces,
         ResumePoints.of(resumePoints.getReportSequences()),
         allConfirmed ? List.of() : null);
@@ -266,6 +274,7 @@ public record SessionState(
         firm,
         unconfirmedRejects,
         newRefusals,
+        confirmedRequests,
         replaces,
         points,
         reports);

@@ -1,0 +1,19 @@
+# A lost or delayed FIX cancel or replace changed the next day's order
+
+**Found by.** An independent check of a record of clients' requests (a model).
+
+**Symptom.** Day 1's replace was lost, and repeated on day 2 with its `TransactTime`. Day 2's order under the same ID, for 7 at 10, bought 900 at 50. A cancel that the network
+delayed across the close removed day 2's order too.
+
+**Cause.** The lost request was the firm's last of its day, so its time was above the close's bound, and it counted as day 2's. Nothing compared it with the order that it
+changed. The comparison of send days applied only to a named day, on the assumption that other firms never reuse an ID.
+
+**Fix.** From cluster version 6, `RetryGuard` compares a cancel or replace that may precede the day's open with the request that gave the live order its ID. If that one was
+sent on a later day, or has a later time, the answer is `unknown`. This holds for every source of the day but a named one. An order ID avoids the question.
+
+**Wrong guess.** Releasing the search directly after the comparison made it and the search for a closed day's order restart each other for ever. `VerdictEquivalenceTest` hung.
+
+**Tests.** `RetryModelTest`, and `FixRebuiltRetryTest.shouldNotApplyLostCancelToNextDaysOrder`. Two tests required a cancel that was older than its order to execute; they now expect `unknown`.
+
+**Cost.** In the first 240 s of a day, each replica looks up the order of a FIX cancel or replace without `OrderID`. In that time, a cancel from a clock that is behind the order's gets `unknown`.
+A request whose time is above the close's bound is recognized as old only by the shard's time of the open, so that clock must not be over 240 s behind the firm's.

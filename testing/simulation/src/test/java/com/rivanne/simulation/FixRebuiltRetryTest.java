@@ -1,0 +1,106 @@
+package com.rivanne.simulation;
+
+import static com.rivanne.simulation.SimulatedInitiator.getField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests with the ID and the terms of a closed day's request, and a new TransactTime. */
+class FixRebuiltRetryTest extends FixScenario {
+  private static final String ORDER = "35=D|11=a|55=SIM0|54=1|40=2|44=10|38=10";
+  private static final String MASS_CANCEL = "35=q|11=m|530=1|55=SIM0";
+  private static final String UNKNOWN = "unknown: trading_day_required";
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void shouldNotExecuteRetryOfOrderWhoseReportWasLost(boolean archives, boolean gatewayFails) {
+    buyer.dropInput();
+    buyer.sendMessage(ORDER);
+    runFor(1);
+    if (gatewayFails) {
+      buyer.getGateway().killProcess();
+    }
+    disconnectBuyer();
+    closeFirstDay(archives);
+    if (archives) {
+      buyer.logonFields.put(7003, "OLDEST");
+    }
+    logOnWithReset();
+
+    buyer.sendMessage(ORDER);
+    runFor(3);
+
+    assertThat(countAnswers(58, UNKNOWN)).isOne();
+    assertThat(countAnswers(150, "0")).isEqualTo(archives ? 0 : 1);
+    assertAnswers(buyer, ORDER.replace("11=a", "11=0"), "150=0");
+    // After an archiving, the report that would confirm the order is gone.
+    boolean isConfirmed = !archives && !gatewayFails;
+    assertAnswers(buyer, ORDER, isConfirmed ? "150=0" : "58=" + UNKNOWN);
+  }
+
+  @Test
+  void shouldNotExecuteRetryOfMassCancelWhoseAnswerWasLost() {
+    assertAnswers(buyer, ORDER.replace("11=a", "11=b") + "|59=3", "150=0", "150=4");
+    buyer.dropInput();
+    assertAnswers(buyer, MASS_CANCEL);
+    disconnectBuyer();
+    closeFirstDay(false);
+    logOnWithReset();
+    assertAnswers(buyer, ORDER.replace("11=a", "11=b") + "|59=3", "150=0", "150=4");
+    assertAnswers(buyer, ORDER, "150=0");
+
+    assertAnswers(buyer, MASS_CANCEL, "58=" + UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldExecuteSameRequestsEachDayOnceTheirResultsAreConfirmed(boolean archives) {
+    assertAnswers(buyer, MASS_CANCEL, "35=r");
+    assertAnswers(buyer, ORDER, "150=0");
+    disconnectBuyer();
+    closeFirstDay(archives);
+    buyer.logonFields.put(7003, "NOW");
+    logOnWithReset();
+
+    assertAnswers(buyer, MASS_CANCEL, "35=r|58=");
+    assertAnswers(buyer, ORDER, "150=0");
+  }
+
+  @Test
+  void shouldExecuteOrderOfAnotherSessionOnlyIfItsTermsDiffer() {
+    assertAnswers(buyer, ORDER, "150=0");
+    assertAnswers(buyer, ORDER.replace("11=a", "11=b"), "150=0");
+    closeFirstDay(false);
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+
+    assertAnswers(other, ORDER, "58=" + UNKNOWN);
+    assertAnswers(other, ORDER.replace("38=10", "38=20"), "150=0");
+  }
+
+  @Test
+  void shouldNotApplyLostCancelToNextDaysOrder() {
+    assertAnswers(buyer, ORDER, "150=0");
+    String cancel = buyer.addTransactTime("35=F|11=c|41=a|55=SIM0|54=1");
+    closeFirstDay(false);
+    assertAnswers(buyer, ORDER, "150=0");
+
+    assertAnswers(buyer, cancel, "58=" + UNKNOWN);
+    assertAnswers(buyer, cancel + "|97=Y", "58=" + UNKNOWN);
+    assertAnswers(buyer, "35=F|11=c|41=a|55=SIM0|54=1", "150=4");
+  }
+
+  private void logOnWithReset() {
+    buyer.received.clear();
+    buyer.resetSequences();
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLoggedOn);
+  }
+
+  private long countAnswers(int tag, String value) {
+    return buyer.received.stream().filter(message -> getField(message, tag).equals(value)).count();
+  }
+}
