@@ -29,6 +29,7 @@ import quickfix.field.SignatureLength;
 
 /** Parses an initiator's messages, and prepares them for validation by QuickFIX/J. */
 public final class MessageParser {
+  private static final int FIRST_USER_DEFINED_TAG = 5000;
   public static final String DICTIONARY_RESOURCE = "FIX44.xml";
   private static final DataDictionary DICTIONARY = loadDictionary();
   private static final String SOH = "\u0001";
@@ -147,13 +148,12 @@ public final class MessageParser {
   private static void copyCustomFieldsFromGroups(FieldMap parent, Message message) {
     for (var groupTags = parent.groupKeyIterator(); groupTags.hasNext(); ) {
       for (Group group : parent.getGroups(groupTags.next())) {
-        Fields.copyFields(
-            group,
-            message,
-            CustomTags.FIRM,
-            CustomTags.CANCEL_ON_DISCONNECT_MS,
-            CustomTags.REPORT_START,
-            CustomTags.SELF_TRADE_PREVENTION);
+        for (var fields = group.iterator(); fields.hasNext(); ) {
+          int tag = fields.next().getTag();
+          if (tag >= FIRST_USER_DEFINED_TAG) {
+            Fields.copyFields(group, message, tag);
+          }
+        }
         copyCustomFieldsFromGroups(group, message);
       }
     }
