@@ -14,6 +14,7 @@ sent on a later day, or has a later time, the answer is `unknown`. This holds fo
 **Wrong guess.** Releasing the search directly after the comparison made it and the search for a closed day's order restart each other for ever. `VerdictEquivalenceTest` hung.
 
 **Tests.** `RetryModelTest`, and `FixRebuiltRetryTest.shouldNotApplyLostCancelToNextDaysOrder`. Two tests required a cancel that was older than its order to execute; they now expect `unknown`.
+The simulator accepts that answer for a change with an earlier day than its order, and `DayChecker` now compares a session's day too.
 
 **Cost.** In the first 240 s of a day, each replica looks up the order of a FIX cancel or replace without `OrderID`. In that time, a cancel from a clock that is behind the order's gets `unknown`.
 A request whose time is above the close's bound is recognized as old only by the shard's time of the open, so that clock must not be over 240 s behind the firm's.

@@ -85,6 +85,8 @@ class RetryModelTest {
     private final int day;
     private final OrderRequest firstAttempt = new OrderRequest();
     private @Nullable Answer result;
+    // The day in the attempt that got the result. An older copy may belong to an archived day.
+    private int resultAttemptDay;
     // Whether the sender has seen a final result. It then builds no new attempt.
     private boolean isAnswered;
 
@@ -320,24 +322,30 @@ class RetryModelTest {
       if (first == null) {
         if (isFinal) {
           checkFirstResult(request, answer);
-          isAbandoned =
-              requests.stream()
-                  .anyMatch(
-                      other ->
-                          other.step.content() == request.step.content()
-                              && answer.equals(other.result));
+          isAbandoned = isResultOfEqualRequest(request, answer);
           request.result = answer;
+          request.resultAttemptDay = attempt.getTradingDay();
         }
-      } else if (isRebuilt || first.day() <= archivedDay) {
+      } else if (isRebuilt
+ || first.day() <= archivedDay || attempt.getTradingDay() < Math.min(request.resultAttemptDay, archivedDay + 1)) {
         check(
             answer.reason() != Reason.NONE || answer.equals(first) || isResultOfOther(answer),
             "a retry is executed");
       } else {
         check(
-            answer.reason() == first.reason() && answer.orderId() == first.orderId(),
+            (answer.reason() == first.reason() && answer.orderId() == first.orderId())
+                // Without a day of its own, it equals a late attempt of that request.
+                || (request.step.sender() == Sender.SESSION_DAY
+                    && isResultOfEqualRequest(request, answer)),
             "a final result is withdrawn");
       }
       return answer;
+    }
+
+    private boolean isResultOfEqualRequest(Request request, Answer answer) {
+      return requests.stream()
+          .anyMatch(
+              other -> other.step.content() == request.step.content() && answer.equals(other.result));
     }
 
     private boolean isResultOfOther(Answer answer) {

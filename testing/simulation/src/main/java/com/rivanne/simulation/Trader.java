@@ -187,13 +187,15 @@ final class Trader {
     RequestDays days = history.getTradingDays();
     checkRule(
         reason != Reason.TRADING_DAY_NOT_OPEN, "every shard has opened the day of a logon", key);
+    boolean needsArchivedDay =
+        reason == Reason.TRADING_DAY_REQUIRED
+            && (selectSource(key) == DaySource.CALLER || !days.mayNameLaterOrder(request));
     checkRule(
-        reason != Reason.TRADING_DAY_REQUIRED
-            || (selectSource(key) != DaySource.CALLER && days.mayHaveArchivedDay(1)),
+        !needsArchivedDay || (selectSource(key) != DaySource.CALLER && days.mayHaveArchivedDay(1)),
         "only a request that names no day is asked for it, and only after an archiving",
         key);
     checkRule(
-        reason != Reason.TRADING_DAY_REQUIRED
+        !needsArchivedDay
             || listIds(request)
                 .anyMatch(id -> days.mayBeAtMostArchivedId(key.firm(), getShard(key), id)),
         "an ID above all archived ones needs no day",

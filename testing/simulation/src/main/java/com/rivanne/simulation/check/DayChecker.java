@@ -88,13 +88,18 @@ public final class DayChecker {
   private static void checkOriginalDay(RequestDays days, DatedResult result) {
     Request request = result.request();
     Request.Key key = request.key();
-    var originalKey =
-        new Request.Key(key.firm(), key.instrumentId(), request.originalClientOrderId());
+    Request.Key originalKey = RequestDays.getOriginalKey(request);
+    DaySource source = RequestDays.selectSource(key);
+    // A firm that names no day has IDs that are unique across days.
+    boolean comparesDays =
+        source == DaySource.CALLER
+            || (source == DaySource.SESSION
+                && RequestDays.selectSource(originalKey) == DaySource.CALLER);
     checkRule(
         result.reason() != Reason.NONE
-            || RequestDays.selectSource(key) != DaySource.CALLER
+            || !comparesDays
             || days.findSendDay(originalKey) <= days.findSendDay(key),
-        "a cancel or replace that names a day changes no order of a later day",
+        "a cancel or replace changes no order of a later day",
         result);
   }
 

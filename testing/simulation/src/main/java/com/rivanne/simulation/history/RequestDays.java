@@ -27,6 +27,7 @@ public final class RequestDays {
   private final Map<List<Object>, Reason> firstReasons = new HashMap<>();
   private final SentIds sentIds = new SentIds();
   private int lastArchivableDay;
+  private int highestDay;
 
   /** Returns the source of every attempt under {@code key}. Each gets a third of the keys. */
   public static DaySource selectSource(Object key) {
@@ -34,7 +35,21 @@ public final class RequestDays {
   }
 
   public int assignDay(Object key, int currentDay) {
+    highestDay = Math.max(highestDay, currentDay);
     return firstDayByKey.computeIfAbsent(key, _ -> currentDay);
+  }
+
+  /** Returns whether {@code request} names an ID that may have been sent on a later day than it. */
+  public boolean mayNameLaterOrder(Request request) {
+    Request.Key original = getOriginalKey(request);
+    return firstDayByKey.containsKey(original)
+        && firstDayByKey.getOrDefault(request.key(), highestDay)
+            < (selectSource(original) == DaySource.UNKNOWN ? highestDay : findSendDay(original));
+  }
+
+  public static Request.Key getOriginalKey(Request request) {
+    Request.Key key = request.key();
+    return new Request.Key(key.firm(), key.instrumentId(), request.originalClientOrderId());
   }
 
   /**
