@@ -7,6 +7,7 @@
 - [A fill-or-kill order was killed although it could fill](deep-fill-or-kill.md)
 - [A shard with over 1 MiB of instruments could not start](large-instrument-file.md)
 - [An operator's mass cancel blocked a firm's rising IDs](mass-cancel-ids-in-the-archive-bound.md)
+- [A request that was rejected for its symbol's letter case executed on a retry](rejected-letter-case-executed.md)
 - [A rejection of release 0.1.0 becomes `unknown` after the upgrade](rejections-of-release-0.1.0.md)
 - [Rejections of requests that executed](rejections-that-executed.md)
 - [A restart loaded the peak of every compacted shard](restart-loaded-peak-snapshots.md)

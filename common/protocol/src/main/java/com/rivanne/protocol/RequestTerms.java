@@ -29,7 +29,8 @@ public final class RequestTerms {
   /** Hashes the firm and the instrument of {@code request} with {@code id}. Snapshots hold this. */
   public static long hashKey(OrderRequest request, ClientOrderId id) {
     long firmAndInstrument =
-        ((long) request.getFirm() << Integer.SIZE) | Integer.toUnsignedLong(request.getInstrumentId());
+        ((long) request.getFirm() << Integer.SIZE)
+            | Integer.toUnsignedLong(request.getInstrumentId());
     return addField(BitMixer.mixBits(firmAndInstrument), id.getHash());
   }
 

@@ -123,7 +123,8 @@ final class ActiveSession implements FixEngine.Listener {
     refusals = new RefusalTracker(loop, initialState, options, engine, messages, delivery);
     orderEntry =
         new OrderEntry(
-            new OrderContext(venue.getVenue(), venue.getClient(), venue.getSubmitter(), relay, confirmations),
+            new OrderContext(
+                venue.getVenue(), venue.getClient(), venue.getSubmitter(), relay, confirmations),
             options,
             venue.getFirms(),
             initialState,

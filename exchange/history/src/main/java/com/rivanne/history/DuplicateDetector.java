@@ -341,7 +341,8 @@ final class DuplicateDetector {
 
   /** Returns false only if {@code id}, which is not above its firm's highest, is unused. */
   private boolean mightBeUsed(OrderRequest request, ClientOrderId id) {
-    return keys.getIndex().mightContain(hashIndexKey(request, id), dayEnds.getFirstBlock(request, id))
+    return keys.getIndex()
+            .mightContain(hashIndexKey(request, id), dayEnds.getFirstBlock(request, id))
         || mightBeUnlisted(request, id);
   }
 

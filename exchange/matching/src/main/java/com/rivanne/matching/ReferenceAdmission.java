@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.history.Lookup;
+import com.rivanne.history.RequestIndex;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -19,12 +20,14 @@ final class ReferenceAdmission {
   private final ReferenceRejections rejections;
   private final CommandProcessor commands;
   private final TradingDays days;
+  private final RequestIndex requests;
 
   ReferenceAdmission(ShardComponents components) {
     shard = components.history.getShard();
     rejections = components.referenceRejections;
     commands = components.commands;
     days = components.days;
+    requests = components.history.getRequests();
   }
 
   boolean hasRejections() {
@@ -34,10 +37,14 @@ final class ReferenceAdmission {
   /** Returns whether a request with valid references repeats one that was rejected for them. */
   boolean repeatsRejectedRequest(OrderRequest request, Lookup lookup) {
     ReferenceRejection stored = rejections.findRejection(request, days.getOpenDay());
-    if (stored == null) {
+    // Only a rejection of another letter case can follow a use of the ID, which keeps its result.
+    if (stored == null
+        || (days.hasVersion6Rules()
+            && lookup == Lookup.FOUND
+            && requests.getFoundSendDay() <= stored.tradingDay())) {
       return false;
     }
-    // Nothing executes before its firm and instrument are added, and only a later day reuses an ID.
+    // Nothing executes before its firm and instrument are added.
     Reason archiveError =
         days.mayHaveArchivedReuse(stored) ? days.checkArchivedDays(request, lookup) : Reason.NONE;
     return !days.mayRepeatEarlierDay(request, lookup, archiveError);

@@ -123,7 +123,9 @@ final class RequestAdmission extends Admission {
    */
   private boolean isOrdinary(OrderRequest request) {
     return request.getTradingDay() <= maxOrdinaryDay
-        && (request.getTradingDay() == maxOrdinaryDay || maxOrdinaryDay == 1 || !request.hasOriginalId())
+        && (request.getTradingDay() == maxOrdinaryDay
+            || maxOrdinaryDay == 1
+            || !request.hasOriginalId())
         && !request.isDatedByTransactTime()
         && !request.hasOptionsOrExtension()
         && !isSelfNamingCancel(request)

@@ -128,7 +128,7 @@ public final class TradingDays {
   }
 
   private boolean mayRepeatUnknownRequest(OrderRequest request, Lookup lookup) {
-    return lookup == Lookup.FOUND && (!hasVersion6Rules || isFirstResult(lookup))
+    return (lookup == Lookup.FOUND && (!hasVersion6Rules || isFirstResult(lookup)))
         ? requests.getFoundReason() == Reason.TRADING_DAY_REQUIRED
         : history.getDays().mightBeOfArchivedDay(request, request.getClientOrderId());
   }
@@ -289,7 +289,7 @@ public final class TradingDays {
 
   /** Returns whether a day before {@code day} may have decided an attempt of {@code request}. */
   private boolean mayBeOfEarlierDay(OrderRequest request, int day) {
-    return request.isDatedByCaller() || request.isDatedByTransactTime()
+    return (request.isDatedByCaller() || request.isDatedByTransactTime())
         ? hasVersion6Rules && getRequestDay(request) < day
         : day > 1;
   }
@@ -328,9 +328,9 @@ public final class TradingDays {
         && (isFirstResult(lookup) || archiveError != Reason.NONE);
   }
 
-  /** Returns whether an attempt after {@code rejection} may have executed on an archived day. */
+  /** Returns whether the day of {@code rejection}, or a later one, is archived. */
   boolean mayHaveArchivedReuse(ReferenceRejection rejection) {
-    return !hasVersion6Rules || rejection.tradingDay() + 1 < firstRetainedDay;
+    return !hasVersion6Rules || rejection.tradingDay() < firstRetainedDay;
   }
 
   boolean isFirstResult(Lookup lookup) {

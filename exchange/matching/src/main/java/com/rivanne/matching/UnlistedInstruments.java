@@ -4,21 +4,24 @@ import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceRejection;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides on shard 0 whether a request for an instrument that its sender does not know is rejected.
- * The log orders each decision with the addition of that instrument. Owned by the shard's event
- * loop.
+ * The log orders each decision with the addition of that instrument. If an instrument has the
+ * symbol in another letter case, its shard decides instead, and stores the rejection for that
+ * instrument. Owned by the shard's event loop.
  */
 public final class UnlistedInstruments {
   private final ReferenceRejections rejections;
   private final CommandProcessor commands;
   private final TradingDays days;
+  private final Set<String> addedSymbols = new HashSet<>();
+  private final Set<String> addedSymbolsInAnyCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private int indexedInstrumentCount;
-  private Set<String> addedSymbols = Set.of();
 
   UnlistedInstruments(ReferenceRejections rejections, CommandProcessor commands, TradingDays days) {
     this.rejections = rejections;
@@ -30,8 +33,9 @@ public final class UnlistedInstruments {
    * Returns the reason that {@code Query.forRejection} describes, or null if it needs the entry of
    * {@link ShardEntries#encodeRejection} first.
    */
-  public @Nullable Reason findDecision(ReferenceRejection rejection) {
-    if (isAdded(rejection)) {
+  public @Nullable Reason findDecision(ReferenceRejection requested) {
+    ReferenceRejection rejection = resolveLetterCase(requested);
+    if (rejection.equals(requested) && isAdded(rejection)) {
       return Reason.NONE;
     }
     if (rejections.coversRejection(extendToOpenDay(rejection))) {
@@ -40,10 +44,24 @@ public final class UnlistedInstruments {
     return rejections.hasQuota(rejection, days.getOpenDay()) ? null : Reason.RATE_LIMITED;
   }
 
-  void applyRejection(ReferenceRejection rejection) {
-    if (!isAdded(rejection)) {
+  void applyRejection(ReferenceRejection requested) {
+    ReferenceRejection rejection = resolveLetterCase(requested);
+    if (!rejection.equals(requested) || !isAdded(rejection)) {
       rejections.tryAddRejection(extendToOpenDay(rejection), days.getOpenDay());
     }
+  }
+
+  /** Returns the rejection for this shard's instrument that has the symbol in another case. */
+  private ReferenceRejection resolveLetterCase(ReferenceRejection rejection) {
+    if (!days.hasVersion6Rules()) {
+      return rejection;
+    }
+    return commands.getListing().openInstruments().stream()
+        .filter(instrument -> instrument.symbol().equalsIgnoreCase(rejection.symbol()))
+        .findFirst()
+        .filter(instrument -> !instrument.symbol().equals(rejection.symbol()))
+        .map(instrument -> rejection.withInstrumentId(instrument.id()))
+        .orElse(rejection);
   }
 
   private ReferenceRejection extendToOpenDay(ReferenceRejection rejection) {
@@ -58,9 +76,13 @@ public final class UnlistedInstruments {
     }
     if (indexedInstrumentCount != listing.instruments().size()) {
       indexedInstrumentCount = listing.instruments().size();
-      addedSymbols =
-          listing.instruments().stream().map(InstrumentConfig::symbol).collect(Collectors.toSet());
+      addedSymbols.clear();
+      addedSymbolsInAnyCase.clear();
+      listing.instruments().stream().map(InstrumentConfig::symbol).forEach(addedSymbols::add);
+      addedSymbolsInAnyCase.addAll(addedSymbols);
     }
-    return addedSymbols.contains(rejection.symbol());
+    // The addition has copied the rejections, so a later one would not bind the instrument.
+    return (days.hasVersion6Rules() ? addedSymbolsInAnyCase : addedSymbols)
+        .contains(rejection.symbol());
   }
 }

@@ -56,7 +56,9 @@ class ReferenceRejectionsTest {
     getReason(createBuy("z", 1, 100).setTradingDay(1));
     shard.announceDays(1, 0, Timestamps.NONE);
     OrderRequest cancel =
-        createCancel("a", "b").setInstrumentId(NEW_INSTRUMENT_ID).setTradingDay(2, DaySource.UNKNOWN);
+        createCancel("a", "b")
+            .setInstrumentId(NEW_INSTRUMENT_ID)
+            .setTradingDay(2, DaySource.UNKNOWN);
     assertThat(getReason(cancel)).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
     openListing();
     shard.announceDays(1, 1, Timestamps.NONE);

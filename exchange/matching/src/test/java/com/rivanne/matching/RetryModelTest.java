@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs every short history, and a seeded sample of longer ones, of requests under one order ID, with lost requests, lost results,
- * retries, closes and archivings. The model knows which attempts belong to one request and when it
- * was created, which the shard must infer. Histories with the same closes and archivings share a
- * shard, each as another firm.
+ * Runs every short history, and a seeded sample of longer ones, of requests under one order ID,
+ * with lost requests, lost results, retries, closes and archivings. The model knows which attempts
+ * belong to one request and when it was created, which the shard must infer. Histories with the
+ * same closes and archivings share a shard, each as another firm.
  */
 class RetryModelTest {
   private static final int CLUSTER_VERSION =
@@ -145,7 +145,10 @@ class RetryModelTest {
     var random = new SplittableRandom(1);
     for (int run = 0; run < Integer.getInteger("retryModel.runCount", 100); run++) {
       List<DayChange> changes =
-          random.ints(6, 0, DayChange.values().length).mapToObj(i -> DayChange.values()[i]).toList();
+          random
+              .ints(6, 0, DayChange.values().length)
+              .mapToObj(i -> DayChange.values()[i])
+              .toList();
       runHistories(
           Stream.generate(() -> drawHistory(changes.size(), random)).limit(FIRM_COUNT).toList(),
           changes);
@@ -158,7 +161,9 @@ class RetryModelTest {
     while (history.size() < stepCount) {
       boolean repeats = !history.isEmpty() && random.nextBoolean();
       List<Step> steps =
-          listNextSteps(history).stream().filter(step -> step instanceof Repeat == repeats).toList();
+          listNextSteps(history).stream()
+              .filter(step -> step instanceof Repeat == repeats)
+              .toList();
       history.add(steps.get(random.nextInt(steps.size())));
     }
     return history;
@@ -218,7 +223,8 @@ class RetryModelTest {
     private final List<Request> requests = new ArrayList<>();
     private final List<Object> trace = new ArrayList<>();
     private final Session[] sessions = {new Session(), new Session()};
-    // Set once the history has two requests that nothing tells apart, or a retry that no firm sends.
+    // Set once the history has two requests that nothing tells apart, or a retry that no firm
+    // sends.
     private boolean isAbandoned;
 
     Firm(int id) {
@@ -308,7 +314,8 @@ class RetryModelTest {
 
     /** Of the other interfaces, a shard keeps only the uses of IDs, and only until an archiving. */
     private boolean isForgotten(Request request) {
-      return !isFix(request.step.sender()) && (request.result.day() <= archivedDay
+      return !isFix(request.step.sender())
+          && (request.result.day() <= archivedDay
               || request.result.reason() == Reason.DUPLICATE_CLIENT_ORDER_ID
               || request.result.reason() == Reason.CANCELLED_BEFORE_ARRIVAL);
     }
@@ -327,16 +334,20 @@ class RetryModelTest {
           request.resultAttemptDay = attempt.getTradingDay();
         }
       } else if (isRebuilt
- || first.day() <= archivedDay || attempt.getTradingDay() < Math.min(request.resultAttemptDay, archivedDay + 1)) {
+          || first.day() <= archivedDay
+          || attempt.getTradingDay() < Math.min(request.resultAttemptDay, archivedDay + 1)) {
         check(
             answer.reason() != Reason.NONE || answer.equals(first) || isResultOfOther(answer),
             "a retry is executed");
       } else {
         check(
             (answer.reason() == first.reason() && answer.orderId() == first.orderId())
-                // Without a day of its own, it equals a late attempt of that request.
+                // Without a day of its own, it cannot be told from a request of the day that has
+                // reused its ID.
                 || (request.step.sender() == Sender.SESSION_DAY
-                    && isResultOfEqualRequest(request, answer)),
+                    && first.reason() != Reason.NONE
+                    && answer.day() > first.day()
+                    && (answer.reason() != Reason.NONE || isResultOfEqualRequest(request, answer))),
             "a final result is withdrawn");
       }
       return answer;
@@ -345,7 +356,8 @@ class RetryModelTest {
     private boolean isResultOfEqualRequest(Request request, Answer answer) {
       return requests.stream()
           .anyMatch(
-              other -> other.step.content() == request.step.content() && answer.equals(other.result));
+              other ->
+                  other.step.content() == request.step.content() && answer.equals(other.result));
     }
 
     private boolean isResultOfOther(Answer answer) {

@@ -17,8 +17,7 @@ class UnconfirmedRequestsTest {
   @Test
   void shouldKeepEveryRequestAndSpareOtherFirmsBeyondTheLimit() {
     int count = 2 * UnconfirmedRequests.MAX_WEIGHT;
-    OrderRequest other =
-        createOrder(1).setFirm(2).setExtensionValue(ExtensionField.SESSION_KEY, 2);
+    OrderRequest other = createOrder(1).setFirm(2).setExtensionValue(ExtensionField.SESSION_KEY, 2);
     requests.addRequest(other);
     IntStream.rangeClosed(1, count).forEach(number -> requests.addRequest(createOrder(number)));
     requests.endDay();

@@ -59,6 +59,22 @@ class FinalRejectionTest {
   }
 
   @Test
+  void shouldRejectARetryWithTheListedLetterCaseUnlessItsIdHasAResult() {
+    scenario.awaitResult(addInstrument(0));
+    RivanneClient client = scenario.connectClient(ClientOptions.DEFAULT);
+    assertThat(getReason(client, createOrder(1, "b"))).isEqualTo(Reason.NONE);
+
+    for (String id : List.of("a", "b")) {
+      assertThat(getReason(client, createOrder(1, id).withInstrument("added")))
+          .isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+    }
+
+    assertThat(getReason(client, createOrder(1, "a"))).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+    assertThat(scenario.awaitResult(client.submitRequest(createOrder(1, "b"), 1)).reason())
+        .isEqualTo(Reason.NONE);
+  }
+
+  @Test
   void shouldRepeatEveryResultOfRequestsThatRaceWithTheAddition() {
     List<RivanneClient> clients =
         List.of(

@@ -75,7 +75,12 @@ public record Query(
    * Reason#TIMEOUT} it may be.
    */
   public static Query forRejection(ReferenceRejection rejection) {
-    long orderId = forListingBarrier(0).orderId();
+    return forRejection(rejection, 0);
+  }
+
+  /** As above, on the {@code shard} of an instrument that has the symbol in another letter case. */
+  public static Query forRejection(ReferenceRejection rejection, int shard) {
+    long orderId = forListingBarrier(shard).orderId();
     return new Query(
         0, ANY_FIRM, ANY_INSTRUMENT, orderId, new ClientOrderId(), NO_DETAILS, null, rejection);
   }

@@ -75,7 +75,8 @@ final class MassCancels {
   private static boolean hidesExecution(List<MassCancelResult> results) {
     return results.stream().anyMatch(result -> !result.reason().getStatus().isFinal())
         && results.stream()
-            .anyMatch(result -> result.reason() == Reason.NONE || result.reason() == Reason.TIMEOUT);
+            .anyMatch(
+                result -> result.reason() == Reason.NONE || result.reason() == Reason.TIMEOUT);
   }
 
   private void sendAnswer(FixRequest request, MassCancelResult result, int currentDay) {

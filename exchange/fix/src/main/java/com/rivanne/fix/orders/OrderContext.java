@@ -12,7 +12,11 @@ import com.rivanne.transport.EventLoop;
  * @param client the session's connection for requests and queries
  */
 public record OrderContext(
-    Venue venue, ClientSession client, OrderSubmitter submitter, ReportRelay relay, ConfirmationTracker confirmations) {
+    Venue venue,
+    ClientSession client,
+    OrderSubmitter submitter,
+    ReportRelay relay,
+    ConfirmationTracker confirmations) {
   public EventLoop loop() {
     return venue.loop();
   }

@@ -7,6 +7,8 @@ import com.rivanne.gateway.session.Session;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ReferenceRejection;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceChecker {
   private final LoopContext context;
   private final QueryRouter queries;
+  private final Map<String, Integer> shardsBySymbol = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private @Nullable ReferenceData indexedListing;
 
   ReferenceChecker(LoopContext context, QueryRouter queries) {
     this.context = context;
@@ -47,6 +51,7 @@ final class ReferenceChecker {
       queries.storeRejection(
           session,
           rejection,
+          selectShard(rejection),
           reason -> {
             if (!session.isClosed()) {
               callback.accept(
@@ -54,6 +59,20 @@ final class ReferenceChecker {
             }
           });
     }
+  }
+
+  /** A rejection holds for any letter case, so the shard of a listed spelling must store it. */
+  @SuppressWarnings("ReferenceEquality")
+  private int selectShard(ReferenceRejection rejection) {
+    ReferenceData listing = context.referenceData();
+    if (listing != indexedListing) {
+      indexedListing = listing;
+      shardsBySymbol.clear();
+      listing
+          .getInstruments()
+          .forEach(instrument -> shardsBySymbol.put(instrument.symbol(), instrument.shard()));
+    }
+    return shardsBySymbol.getOrDefault(rejection.symbol(), 0);
   }
 
   private boolean isListed(ReferenceRejection rejection) {

@@ -81,10 +81,12 @@ public final class QueryRouter {
 
   /** Calls {@code callback} once, with the reason that {@link Query#forRejection} describes. */
   public void storeRejection(
-      Session session, ReferenceRejection rejection, Consumer<Reason> callback) {
+      Session session, ReferenceRejection rejection, int shard, Consumer<Reason> callback) {
     Reason refusal =
         offerQuery(
-            session, Query.forRejection(rejection), result -> callback.accept(result.reason()));
+            session,
+            Query.forRejection(rejection, shard),
+            result -> callback.accept(result.reason()));
     if (refusal != Reason.NONE) {
       callback.accept(refusal);
     }
