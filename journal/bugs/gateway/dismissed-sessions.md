@@ -23,6 +23,6 @@ spent 4 s on the silent gateway. The shards saw only a disconnect.
 | Hold the period for as long as the gateway refuses | A dead client's orders would stay for the whole outage |
 | Announce to every session at once | 10,000 instruments times 32,768 sessions are gigabytes of output |
 
-**Tests.** `HealthyClientScenarioTest`, `FixGracePeriodTest` and `LargeListingChangeTest`. The throttled case was found by reading, and has no test.
+**Tests.** `HealthyClientScenarioTest`, `FixGracePeriodTest`, `LargeListingChangeTest` and `ThrottledSessionTest`. The last case, and that of FIX, were found by reading.
 
 **Cost.** A client that dies at its dismissal keeps its orders 3 s longer. A refused logon with a grace period costs one message to each matching loop.

@@ -16,7 +16,7 @@ Before, a restarted leader that no gateway had reached cancelled every order aft
 **What remains.** A gateway whose link takes over 3 s longer than the first counts as silent. The leader cannot tell it from a dead or partitioned one, whose
 clients' orders it must cancel. If it reaches no shard it sends its clients to the others, and if it reaches a follower the leadership moves there.
 
-**Tests.** `StalledLoopTest`, of whose 10 seeds 4 fail without the fix, and `HealthyClientScenarioTest`. Random simulations have the fault `LOOP_STALL`, and about a fifth end with `PresenceChecks`.
+**Tests.** `StalledLoopTest`, of whose 10 seeds 4 fail without the fix, `OffloadableConnectionTest` and `HealthyClientScenarioTest`. Random simulations have the fault `LOOP_STALL`, and about a fifth end with `PresenceChecks`.
 
 **Wrong guess.** The first checker had only connected sessions and nodes of at most two loops, and passed 16 of 16 seeds without the fix. It needed more loops, and a session that returns during the stall.
 

@@ -110,6 +110,28 @@ class OffloadableConnectionTest {
     assertThat(dialerEnd.closeReasons).containsExactly("closed by peer");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepASocketWhoseMoveWaitsForAStalledLoop(boolean returning) {
+    if (returning) {
+      offloadSocket();
+    }
+    Runnable resumeLoop = server.stallLoop(1);
+    if (returning) {
+      connection.reclaimSocket();
+    } else {
+      connection.offloadSocket(server.getEventLoop(1));
+    }
+    dialerEnd.sendNumbers(1);
+    simulator.runFor(SECOND.multipliedBy(5));
+
+    resumeLoop.run();
+
+    simulator.runFor(SECOND.multipliedBy(2));
+    assertThat(serverEnd.receivedCount).isOne();
+    assertThat(serverEnd.closeReasons).isEmpty();
+  }
+
   @Test
   void shouldCloseAfterAMalformedFrame() {
     offloadSocket();
