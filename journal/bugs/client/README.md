@@ -21,3 +21,4 @@
 - [A slow listener made cancel-on-disconnect fire](slow-listener-heartbeats.md)
 - [A silent gateway used up the grace period of a failover](silent-gateway-at-failover.md)
 - [A client ignored a gateway that was added before it started](outdated-gateway-subset.md)
+- [`enableCancelOnDisconnect` left the session's heartbeats as they were](late-cancel-on-disconnect.md)

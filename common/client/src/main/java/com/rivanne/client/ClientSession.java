@@ -179,6 +179,8 @@ public final class ClientSession {
 
   /** For a relay with cancel-on-disconnect. Applies only to the current connection. */
   public void sendPresence(Presence presence) {
+    // A second connection would keep the session present.
+    closeKeepalive();
     if (link.isLoggedOn()) {
       Connection connection = link.getConnection();
       resources.encoder.writePresence(connection.beginFrame(), presence);
@@ -189,6 +191,7 @@ public final class ClientSession {
   /** Logs on again with {@code value} in place of the cancel-on-disconnect of the options. */
   public void enableCancelOnDisconnect(CancelOnDisconnect value) {
     logon.setCancelOnDisconnect(value);
+    startMonitoring();
     link.repeatLogon("logging on again with cancel-on-disconnect");
   }
 
@@ -248,9 +251,7 @@ public final class ClientSession {
     if (!link.isClosed()) {
       link.close();
       probe.close();
-      if (keepalive != null) {
-        keepalive.close();
-      }
+      closeKeepalive();
       requests.forEachSender(ShardSender::abandonRequests);
       unlistedRequests.abandonRequests();
       queries.abandonQueries();
@@ -277,7 +278,7 @@ public final class ClientSession {
   }
 
   boolean isLogonUrgent(long nowNs) {
-    return keepalive != null && (link.isLogonUrgent(nowNs) || keepalive.isLogonUrgent(nowNs));
+    return link.isLogonUrgent(nowNs) || (keepalive != null && keepalive.isLogonUrgent(nowNs));
   }
 
   void checkTimeouts(long nowNs) {
@@ -294,11 +295,16 @@ public final class ClientSession {
 
   private void startMonitoring() {
     link.startMonitoring();
-    if (keepalive != null) {
-      // Its connection belongs to the previous session ID.
-      keepalive.close();
-    }
+    // Its connection belongs to the previous session ID.
+    closeKeepalive();
     keepalive = new KeepaliveLink(resources, link, options, digest -> logon.createLogon(0, digest));
+  }
+
+  private void closeKeepalive() {
+    if (keepalive != null) {
+      keepalive.close();
+      keepalive = null;
+    }
   }
 
   private void reconnectIfDrained() {

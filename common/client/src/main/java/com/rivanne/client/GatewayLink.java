@@ -262,7 +262,8 @@ final class GatewayLink {
       getConnection().abort();
       reconnect(loggedOn ? "heartbeat timed out" : "logon timed out");
     } else if (loggedOn) {
-      if (monitored) {
+      // Without another gateway, a delay of this process is no reason to leave.
+      if (monitored && gateways.size() > 1) {
         remainingResponseNs -= resources.tickDelayNs;
       }
       if (silence.isHeartbeatDue() || isHeartbeatDue(nowNs, hasPendingMessages)) {

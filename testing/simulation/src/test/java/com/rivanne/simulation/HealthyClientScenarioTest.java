@@ -4,18 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
+import com.rivanne.client.ClientSession;
 import com.rivanne.client.OrderQuery;
+import com.rivanne.client.ReportCursor;
 import com.rivanne.client.Request;
 import com.rivanne.client.Result;
 import com.rivanne.client.RivanneClient;
+import com.rivanne.client.SessionGroup;
+import com.rivanne.client.SessionListener;
 import com.rivanne.cluster.Role;
+import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderStatus;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.Side;
 import com.rivanne.testkit.SimulatedNetwork;
 import com.rivanne.transport.Endpoint;
+import com.rivanne.transport.EventLoop;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +117,29 @@ class HealthyClientScenarioTest {
 
     scenario.runFor(Duration.ofSeconds(6));
     assertThat(queryStatus(0)).isEqualTo(clientCloses ? OrderStatus.CANCELLED : OrderStatus.LIVE);
+  }
+
+  @Test
+  void shouldKeepASubscriberConnectedThatEnablesCancelOnDisconnectLater() {
+    List<String> disconnectReasons = new ArrayList<>();
+    SessionListener listener =
+        new SessionListener() {
+          @Override
+          public void onDisconnect(String reason) {
+            disconnectReasons.add(reason);
+          }
+        };
+    EventLoop loop = scenario.cluster.startClientHost().getEventLoop(0);
+    ClientSession session =
+        new SessionGroup(loop)
+            .openSession(ports, SimulatedCluster.TOKEN, ClientOptions.DEFAULT, listener);
+    scenario.waitUntil(session::isLoggedOn);
+    session.subscribe(FirmSet.of(1), ReportTopic.ALL_MASK, ReportCursor.OLDEST);
+
+    session.enableCancelOnDisconnect(CancelOnDisconnect.DEFAULT);
+
+    scenario.runFor(Duration.ofSeconds(15));
+    assertThat(disconnectReasons).singleElement().asString().contains("logging on again");
   }
 
   private RivanneClient submitOrder(List<Endpoint.ClientPort> clientPorts, int gracePeriodMs) {
