@@ -18,7 +18,8 @@ class ThrottledSessionTest {
       new GatewayFixture(
           1,
           1,
-          new GatewayLimits(64, 32, 1_024, 256, 64, 64, 8 << 10, 1 << 20, 512, 4, CREDENTIAL_LIMITS));
+          new GatewayLimits(
+              64, 32, 1_024, 256, 64, 64, 8 << 10, 1 << 20, 512, 4, CREDENTIAL_LIMITS));
 
   @Test
   void shouldCountSilenceOnlyWhileTheGatewayReads() {
