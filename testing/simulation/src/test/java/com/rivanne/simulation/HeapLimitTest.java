@@ -1,5 +1,6 @@
 package com.rivanne.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -219,6 +220,28 @@ class HeapLimitTest {
     // The snapshot's bytes alone would fit.
     assertThatThrownBy(() -> restartNode(getLeader(), orderCount * 100L))
         .hasMessageContaining("is too small for this node's snapshots");
+  }
+
+  @Test
+  @ExpectedToFail("Only stored snapshots are checked; see journal/bugs/matching/one-heap-budget.md")
+  void shouldRefuseAStartWhoseDownloadsExceedTheHeap() {
+    int orderCount = submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
+    SimulatedNode node = getLeader();
+    node.wipeDisk();
+
+    assertThatThrownBy(() -> restartNode(node, orderCount * 100L))
+        .hasMessageContaining("is too small for this node's snapshots");
+  }
+
+  @Test
+  void shouldServeADownloadAtTheLimit() {
+    submitOrdersUntilRefusal(index -> firstFirm + index % ADDED_FIRM_COUNT);
+    SimulatedNode node = getLeader();
+    node.wipeDisk();
+
+    restartNode(node, MAX_HEAP_BYTES);
+
+    assertThat(scenario.describeProblems()).noneMatch(line -> line.contains("recovering"));
   }
 
   private void restartNode(SimulatedNode node, long maxHeapBytes) {

@@ -90,7 +90,7 @@ record HeapBudget(
         - Math.max(getLiveReserveBytes(), Math.min(snapshotBytes, maxHeapBytes / 3));
   }
 
-  /** Returns the heap for the shared caches of all event loops. */
+  /** Returns the heap for the shared caches of all event loops, which uploads take first. */
   long getMaxSharedCacheBytes(boolean liveHeapExceeded) {
     long freeBytes = maxHeapBytes - getLiveReserveBytes() - cacheBytes - filterBytes - stateBytes;
     // Half remains for their growth in steps, and for what no estimate counts.

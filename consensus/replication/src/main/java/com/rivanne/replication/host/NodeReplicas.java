@@ -19,6 +19,7 @@ public final class NodeReplicas {
   private final Map<Integer, ReplicaHost> hostByLoopIndex = new ConcurrentSkipListMap<>();
   private final ReplicaProvisioner provisioner;
   private final LeadershipFlags leadershipFlags;
+  private final UploadBudget uploadBudget = new UploadBudget();
   private final UploadPacer uploadPacer =
       new UploadPacer(() -> getLoads().stream().mapToLong(ReplicaLoad::appendedBytes).sum());
 
@@ -98,6 +99,10 @@ public final class NodeReplicas {
 
   LeadershipFlags getLeadershipFlags() {
     return leadershipFlags;
+  }
+
+  UploadBudget getUploadBudget() {
+    return uploadBudget;
   }
 
   UploadPacer getUploadPacer() {

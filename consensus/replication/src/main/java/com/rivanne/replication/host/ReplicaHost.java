@@ -262,11 +262,12 @@ public final class ReplicaHost {
     logBytes = replicas.stream().mapToLong(replica -> replica.getRaft().estimateLogBytes()).sum();
     HeapBudget budget = nodeReplicas.computeHeapBudget(context.host());
     boolean liveHeapExceeded = nodeReplicas.isLiveHeapExceeded(context.host(), budget);
-    int loopCount = context.host().getEventLoops().size();
+    long spareBytes = budget.getMaxSharedCacheBytes(liveHeapExceeded);
+    UploadBudget uploads = nodeReplicas.getUploadBudget();
+    uploads.setMaxBytes(spareBytes);
+    long maxCacheBytes = Math.max(0, spareBytes - uploads.getReservedBytes());
     sharedCacheBytes =
-        context
-            .factory()
-            .limitSharedCaches(budget.getMaxSharedCacheBytes(liveHeapExceeded) / loopCount);
+        context.factory().limitSharedCaches(maxCacheBytes / context.host().getEventLoops().size());
     context.disk().setMemoryLow(budget.isExceeded() || liveHeapExceeded);
     context.disk().setStateNearHeapLimit(budget.isStateNearLimit());
     context

@@ -31,6 +31,7 @@ final class SnapshotUpload implements ConnectionHandler {
   // Served as one range. They are not concatenated, because the state may be large.
   private byte[] state = {};
   private byte[] metadata = {};
+  private long reservedBytes;
   private int unansweredCount;
   // Only the first has reserved its bytes, so the node's uploads take turns.
   private final Queue<SnapshotMessage> unsentResponses = new ArrayDeque<>();
@@ -52,6 +53,11 @@ final class SnapshotUpload implements ConnectionHandler {
     switch (request) {
       case SnapshotMessage.Open(int groupId, long minIndex) -> {
         HostedReplica replica = getReplica(peerId, groupId);
+        if (!tryReserveHeap(replica)) {
+          // The peer asks again.
+          connection.close();
+          return;
+        }
         Runnable open = () -> worker.execute(() -> openSnapshot(connection, replica, minIndex));
         replica.getExecutor().execute(() -> replica.getSnapshotRequests().refreshSnapshot(open));
       }
@@ -70,6 +76,25 @@ final class SnapshotUpload implements ConnectionHandler {
       }
       default -> throw new MalformedDataException("unexpected snapshot request " + request);
     }
+  }
+
+  @Override
+  public void onClose(Connection connection, String reason) {
+    releaseHeap();
+  }
+
+  private boolean tryReserveHeap(HostedReplica replica) {
+    releaseHeap();
+    // A backup holds the same encoding.
+    long byteCount = replica.getHeapUsage().backupBytes();
+    boolean reserved = replicas.getUploadBudget().tryReserve(byteCount);
+    reservedBytes = reserved ? byteCount : 0;
+    return reserved;
+  }
+
+  private void releaseHeap() {
+    replicas.getUploadBudget().releaseBytes(reservedBytes);
+    reservedBytes = 0;
   }
 
   /** Returns a replica that any event loop of this node may own. */
