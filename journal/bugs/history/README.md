@@ -3,6 +3,8 @@
 - [A block of another index file passed every extent check](extent-checksums.md)
 - [A fill cursor returned fills before its `from_epoch`](fills-before-a-future-epoch.md)
 - [The fills of one instrument needed every shard](fills-of-one-instrument.md)
+- [Each day close copied every firm's highest ID](bounds-of-closed-days.md)
+- [Short bursts leaked a capture of the highest IDs](unfinished-captures.md)
 - [Day closes alone exhausted the heap for ID filters](filters-of-closed-days.md)
 - [Clients could compute collisions in the ID index](keyed-index-hash.md)
 - [One firm's query held up all others on its shard](long-replace-chains.md)

@@ -13,6 +13,7 @@
 - [A restart loaded the peak of every compacted shard](restart-loaded-peak-snapshots.md)
 - [Resting orders exhausted the heap of every replica](resting-orders-fill-the-heap.md)
 - [One firm's old retries delay the other firms of its gateway link](retries-delay-a-link.md)
+- [One firm's retries ended a shard's leaders, and other uses of the heap were not counted](one-heap-budget.md)
 - [Checkpoints, backups, price levels and starts outside the heap limit](uncounted-heap.md)
 - [Value limits ignored self-trade prevention](value-limit-and-self-trades.md)
 - [A rejected request cancelled orders outside a band](rejected-request-cancels-orders.md)

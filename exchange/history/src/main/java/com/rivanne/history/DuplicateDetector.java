@@ -102,6 +102,11 @@ final class DuplicateDetector {
     unusedIds.setTime(timeUs);
   }
 
+  void trimCaches() {
+    endedIds.trimGenerations();
+    unusedIds.trimGenerations();
+  }
+
   void disableCaches() {
     endedIds.disable();
     unusedIds.disable();

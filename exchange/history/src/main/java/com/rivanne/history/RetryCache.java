@@ -78,8 +78,8 @@ public final class RetryCache {
 
   /**
    * Limits this cache and those of {@link #getEndedIdBudget} and {@link #getUnusedIdBudget}
-   * together. They never get more than 5/16 of the loop's heap. The latter two shrink in {@code
-   * trimGenerations}.
+   * together. They never get more than 5/16 of the loop's heap. The latter two shrink in {@link
+   * ShardHistory#trimCaches}.
    */
   public void setMaxBytes(long maxBytes) {
     shareBytes = Math.min(maxShareBytes, maxBytes / SHARE_COUNT);

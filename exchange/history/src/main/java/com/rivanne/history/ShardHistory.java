@@ -206,6 +206,11 @@ public final class ShardHistory {
         .addUsage(keys.estimateHeapUsage());
   }
 
+  /** Takes a step towards the limit of {@link RetryCache#setMaxBytes}. Call it periodically. */
+  public void trimCaches() {
+    duplicates.trimCaches();
+  }
+
   public HistoryLayout getLayout() {
     return layout;
   }

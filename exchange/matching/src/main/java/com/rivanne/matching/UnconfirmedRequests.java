@@ -32,6 +32,8 @@ final class UnconfirmedRequests {
 
   // In requests, which weigh 1 each.
   private static final int QUEUE_WEIGHT = 8;
+  // A queue grows by doubling.
+  private static final int BYTES_PER_WEIGHT = 36;
   private static final int FILTER_COUNT = 1024;
   private static final int FILTER_BITS_LOG2 = 15;
   private static final int FILTER_PROBE_COUNT = 4;
@@ -142,6 +144,12 @@ final class UnconfirmedRequests {
       byte[] bits = reader.readByteArray();
       filters[index] = bits.length == 0 ? null : BitSet.valueOf(bits);
     }
+  }
+
+  long estimateHeapBytes() {
+    return (long) weight * BYTES_PER_WEIGHT
+        + 2L * closedCountsByHash.capacity() * Long.BYTES
+        + ((long) filters.length << FILTER_BITS_LOG2) / Byte.SIZE;
   }
 
   private void addHash(OrderRequest request, long hash) {

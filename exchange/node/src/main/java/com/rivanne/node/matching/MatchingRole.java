@@ -133,6 +133,7 @@ public final class MatchingRole implements StateMachineFactory {
   @Override
   public long limitSharedCaches(long maxBytes) {
     context.retryCache().setMaxBytes(maxBytes);
+    context.startedShards().values().forEach(state -> state.getHistory().trimCaches());
     return context.retryCache().estimateHeapBytes();
   }
 

@@ -14,9 +14,9 @@ import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
+import com.rivanne.matching.ShardHeap;
 import com.rivanne.matching.ShardState;
 import com.rivanne.matching.auction.OrderRefusal;
-import com.rivanne.matching.book.OrderStore;
 import com.rivanne.node.sealing.SealableShard;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replication.HeapUsage;
@@ -149,14 +149,8 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   @Override
   public HeapUsage estimateHeapUsage() {
-    // A snapshot copies these parts whole.
-    long copiedBytes = state.getCheckpoints().estimateHeapBytes() + state.estimateCreditBytes();
-    return new HeapUsage(
-        context.config().history().estimateCacheBytes(),
-        state.getHistory().getRequests().estimateFilterBytes(),
-        state.getOrders().estimateHeapBytes() + copiedBytes,
-        state.getOrders().estimateSnapshotBytes() + OrderStore.ENCODED_COPY_COUNT * copiedBytes,
-        state.getOrders().estimateCopyBytes() + copiedBytes);
+    long leaderBytes = leader == null ? 0 : leader.getPipeline().estimateHeapBytes();
+    return ShardHeap.estimateHeapUsage(state).addUsage(HeapUsage.forCache(leaderBytes));
   }
 
   @Override
