@@ -41,6 +41,6 @@ public final class NodeStatusBuilder {
         /* nearHeapLimit= */ false,
         /* estimatedHeapBytes= */ 0,
         downloadExceedsSpace,
-        /* slow= */ false);
+        /* slow= */ false, /* lateStep= */ "");
   }
 }

@@ -2,6 +2,11 @@ package com.rivanne.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
+import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
+import com.rivanne.protocol.Prices;
+import com.rivanne.protocol.AuctionType;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ScheduleAction;
@@ -59,6 +64,7 @@ class TradingScheduleTest {
   private long startNs;
   private int earlierReportCount;
   private int randomEndSeconds = 1;
+  private int dayCloseDelaySeconds;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("schedule.seeds", 6));
@@ -200,6 +206,49 @@ class TradingScheduleTest {
     assertThat(readStatuses()).allMatch(status -> status.phase() == TradingPhase.CLOSED);
   }
 
+  @Test
+  void shouldNameADayCloseThatWaitsForAnOperatorsClosingAuction() {
+    dayCloseDelaySeconds = 5;
+    startDay(10);
+    waitForStep(ScheduleAction.START_CLOSING_AUCTION);
+    assertThat(scenario.collectStatus().describeAllProblems()).isEmpty();
+    waitForPhase(TradingPhase.CLOSED);
+    for (AuctionType type : List.of(AuctionType.REOPENING, AuctionType.CLOSING)) {
+      var start = new StartAuctions(List.of(0), type, Prices.NONE);
+      scenario.awaitResult(createControls().submitCommand(start)).requireAll("start");
+    }
+
+    scenario.waitUntil(() -> !scenario.collectStatus().describeAllProblems().isEmpty());
+
+    assertThat(scenario.collectStatus().describeAllProblems())
+        .singleElement()
+        .asString()
+        .startsWith("the scheduled close of day 1 is late, because auctions run on shard 0");
+    var end = new EndAuctions(List.of(readStatuses().getFirst().auction().id()));
+    scenario.awaitResult(createControls().submitCommand(end)).requireAll("end");
+    finishDay();
+    assertThat(scenario.collectStatus().describeAllProblems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MATCHING", "LEDGER"})
+  void shouldNotTradeContinuouslyAfterAnOutageAcrossTheEndOfTrading(Role role) {
+    startDay(11);
+    waitForStep(ScheduleAction.START_TRADING);
+    scenario.runFor(Duration.ofSeconds(OPEN + 11 - getElapsedSeconds()));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes(role);
+    nodes.forEach(node -> node.getHost().pauseProcess());
+    scenario.runFor(Duration.ofSeconds(30));
+    nodes.forEach(node -> node.getHost().resumeProcess());
+
+    finishDay();
+
+    long endTimeUs = ChronoUnit.MICROS.between(Instant.EPOCH, start.plusSeconds(CLOSING_AUCTION + 1));
+    assertThat(scenario.liveStream.reports())
+        .filteredOn(Report::aggressor)
+        .allMatch(fill -> fill.timeUs() <= endTimeUs);
+  }
+
   /** Sets a schedule whose session is yet to begin, and returns once the venue is closed. */
   private void startDay(long seed) {
     scenario = new Scenario(seed);
@@ -215,7 +264,7 @@ class TradingScheduleTest {
             time.plusSeconds(OPEN),
             time.plusSeconds(CLOSING_AUCTION),
             time.plusSeconds(CLOSE),
-            time.plusSeconds(CLOSE));
+            time.plusSeconds(CLOSE + dayCloseDelaySeconds));
     var schedule =
         new TradingSchedule(
             "UTC",

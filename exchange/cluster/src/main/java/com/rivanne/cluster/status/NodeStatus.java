@@ -22,6 +22,7 @@ import java.util.List;
  * @param estimatedHeapBytes a matching node's estimate of its live heap
  * @param downloadExceedsSpace whether a snapshot download waits for free disk space
  * @param slow whether its delay is far above its peers', so that it leads only if no other can
+ * @param lateStep which step of the schedule is late and why, if the node leads the ledger, or empty
  */
 public record NodeStatus(
     long processId,
@@ -40,7 +41,8 @@ public record NodeStatus(
     boolean nearHeapLimit,
     long estimatedHeapBytes,
     boolean downloadExceedsSpace,
-    boolean slow) {
+    boolean slow,
+    String lateStep) {
 
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
@@ -60,7 +62,8 @@ public record NodeStatus(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+ reader.readString());
   }
 
   public void writeTo(ByteWriter writer) {
@@ -81,6 +84,7 @@ public record NodeStatus(
     writer.writeVarLong(estimatedHeapBytes);
     writer.writeBoolean(downloadExceedsSpace);
     writer.writeBoolean(slow);
+    writer.writeString(lateStep);
   }
 
   /** Returns whether every replica on the node has caught up and votes. */

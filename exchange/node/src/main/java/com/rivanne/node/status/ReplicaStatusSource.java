@@ -1,5 +1,6 @@
 package com.rivanne.node.status;
 
+import org.jspecify.annotations.Nullable;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
@@ -22,6 +23,7 @@ public final class ReplicaStatusSource implements StatusSource {
   private final Consumer<Activity> activityCollector;
   private final BooleanSupplier ledgerUnreachable;
   private final Supplier<List<Integer>> frozenShards;
+  private final Supplier<@Nullable String> lateStep;
 
   /** {@code epochByGroupId} supplies {@link GroupStatus#epoch()}. */
   public ReplicaStatusSource(
@@ -29,7 +31,8 @@ public final class ReplicaStatusSource implements StatusSource {
       IntToLongFunction epochByGroupId,
       Consumer<Activity> activityCollector,
       BooleanSupplier ledgerUnreachable,
-      Supplier<List<Integer>> frozenShards) {
+      Supplier<List<Integer>> frozenShards, Supplier<@Nullable String> lateStep) {
+    this.lateStep = lateStep;
     this.frozenShards = frozenShards;
     this.ledgerUnreachable = ledgerUnreachable;
     this.activityCollector = activityCollector;
@@ -56,6 +59,11 @@ public final class ReplicaStatusSource implements StatusSource {
   @Override
   public List<Integer> getFrozenShards() {
     return frozenShards.get();
+  }
+
+  @Override
+  public @Nullable String describeLateStep() {
+    return lateStep.get();
   }
 
   @Override

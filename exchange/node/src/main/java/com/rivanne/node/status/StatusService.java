@@ -1,5 +1,6 @@
 package com.rivanne.node.status;
 
+import java.util.Objects;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
@@ -79,6 +80,7 @@ public final class StatusService {
     private boolean nearHeapLimit;
     private boolean downloadExceedsSpace;
     private boolean slow;
+    private @Nullable String lateStep;
     private int tradingDay;
     private boolean collecting;
 
@@ -98,6 +100,7 @@ public final class StatusService {
       spaceLow = false;
       nearHeapLimit = false;
       downloadExceedsSpace = false;
+      lateStep = null;
       groups.clear();
       frozenShards.clear();
       unreachableShards.clear();
@@ -128,6 +131,7 @@ public final class StatusService {
         nearHeapLimit |= source.isStateNearHeapLimit();
         downloadExceedsSpace |= source.hasDownloadExceedingSpace();
         slow = source.isNodeSlow();
+        lateStep = lateStep == null ? source.describeLateStep() : lateStep;
         tradingDay =
             loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
@@ -165,7 +169,7 @@ public final class StatusService {
               nearHeapLimit,
               hosted == null ? 0 : hosted.estimateHeapBytes(),
               downloadExceedsSpace,
-              slow)
+              slow, Objects.requireNonNullElse(lateStep, ""))
           .writeTo(connection.beginFrame());
       connection.endFrame();
       collecting = false;

@@ -1,5 +1,6 @@
 package com.rivanne.node.status;
 
+import org.jspecify.annotations.Nullable;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
 import java.util.List;
@@ -41,6 +42,11 @@ public interface StatusSource {
 
   default boolean isNodeSlow() {
     return false;
+  }
+
+  /** Returns which step of the schedule is late and why, or null. */
+  default @Nullable String describeLateStep() {
+    return null;
   }
 
   default boolean isStarted() {

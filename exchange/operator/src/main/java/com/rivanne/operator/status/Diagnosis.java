@@ -57,6 +57,7 @@ final class Diagnosis {
   List<String> describeAllProblems() {
     describeProblems();
     status.getNodes().forEach(this::checkHeap);
+    status.getNodes().forEach(this::checkSchedule);
     List<Integer> frozenShards =
         shards.stream().filter(this::isFrozen).map(GroupView::groupId).toList();
     if (!frozenShards.isEmpty()) {
@@ -67,6 +68,12 @@ final class Diagnosis {
               + " are right, restart the matching nodes once with -Drivanne.trustClocks=true");
     }
     return problems;
+  }
+
+  private void checkSchedule(NodeReport report) {
+    if (report.status() != null && !report.status().lateStep().isEmpty()) {
+      problems.add(report.status().lateStep());
+    }
   }
 
   private void checkHeap(NodeReport report) {
