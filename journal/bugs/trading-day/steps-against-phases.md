@@ -22,5 +22,6 @@ day close. A market therefore remembers until the next step that the session's c
 
 **Test.** `PhaseTableTest` runs 10 phases against 12 steps and commands: plainly, repeated, under a halt, and under six outages. A further table pins the results of cluster version 5.
 The table of a halt found one more case: an end that was set during a halt passed at once if the halt was lifted within the same epoch.
+`TradingScheduleTest` found a mistake of the fix itself: an opening auction that still ran at `closing_auction` kept its random delay, which could use up the whole closing auction.
 
 **Cost.** A closing auction that the operator starts after `close` holds up the day close, and so the next session, until `auction end`. `status` names it.

@@ -194,6 +194,18 @@ class PhaseTableTest {
   }
 
   @Test
+  void shouldNotShortenTheClosingAuctionByTheOpeningAuctionsRandomDelay() {
+    enterPhase(Phase.OPENING, ClusterVersions.LATEST);
+    shard.applyCommand(new RunScheduleStep(++stepNumber, ScheduleAction.START_TRADING, 30_000));
+
+    applyEvent(Event.CLOSING_AUCTION_STEP);
+    shard.advanceEpochs(1);
+
+    assertThat(describePhase()).isEqualTo("C");
+    assertThat(hasTraded()).isTrue();
+  }
+
+  @Test
   void shouldRejectOrdersForAClosedAuctionAndPassItsCancels() {
     enterPhase(Phase.SUSPENDED, ClusterVersions.LATEST);
 

@@ -15,7 +15,7 @@ record PhaseChanger(AuctionClock clock, Uncrosser uncrosser, AuctionEffects effe
     switch (step.action()) {
       case START_OPENING_AUCTION -> restartAuction(market, AuctionType.OPENING);
       case START_TRADING -> startTrading(market, step.randomEpochs());
-      case START_CLOSING_AUCTION -> startClosingAuction(market, step.randomEpochs());
+      case START_CLOSING_AUCTION -> startClosingAuction(market);
       case CLOSE -> closeSession(market, step.randomEpochs());
       case SUSPEND -> {
         market.setEnd(Market.NO_END, /* mayExtend= */ false);
@@ -115,11 +115,13 @@ record PhaseChanger(AuctionClock clock, Uncrosser uncrosser, AuctionEffects effe
     }
   }
 
-  private void startClosingAuction(Market market, int randomEpochs) {
+  private void startClosingAuction(Market market) {
     // A takeover would cancel the at_open orders of a shard that has missed the open.
     if (market.getAuctionType() == AuctionType.OPENING
         && market.getPhase() != TradingPhase.HALTED) {
-      startTrading(market, randomEpochs);
+      setClosed(market, false);
+      // A random delay or an extension would shorten the closing auction.
+      market.setEnd(clock.getTime() + 1, /* mayExtend= */ false);
       market.setNextPhase(NextPhase.CLOSING_AUCTION);
     } else {
       restartAuction(market, AuctionType.CLOSING);
