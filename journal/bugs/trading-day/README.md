@@ -31,5 +31,6 @@
 - [`day close` did not name a silent gateway](silent-gateway-at-close.md)
 - [Steps and commands ended the wrong auctions, or none](steps-against-phases.md)
 - [An auction uncrossed before firms could send orders](uncross-without-time-for-firms.md)
+- [A shard that lacked the closing step traded past the close](trading-after-an-outage.md)
 - [Refusals for an archived day were called rejections](undecidable-requests.md)
 - [A final rejection became `unknown` after an archiving](unrecordable-rejections.md)

@@ -44,6 +44,7 @@ public final class ShardHistory {
   private final HistoryReader reader;
   private final HistoryDays days;
   private final RequestIndex requests;
+  private long entryTimeUs;
 
   private ShardHistory(
       Replica replica,
@@ -268,7 +269,13 @@ public final class ShardHistory {
 
   /** Sets the time of later events, unless it is later already. Needs {@link #enableVersion2}. */
   public void advanceTime(long timeUs) {
+    entryTimeUs = timeUs;
     recorder.advanceTime(timeUs);
+  }
+
+  /** Returns the argument of the last {@link #advanceTime}, which unlike the shard's time can fall. */
+  public long getEntryTimeUs() {
+    return entryTimeUs;
   }
 
   public void resetTime(long timeUs) {

@@ -84,9 +84,14 @@ abstract sealed class Admission permits RequestAdmission, LegacyRequestAdmission
     return true;
   }
 
+  /** Returns whether the shard's window is full, or it would trade outside its session. */
+  final boolean isBehindLedger() {
+    return epochs.isWindowFull() || engine.getAuctions().isStepOverdue();
+  }
+
   final Reason findRefusal(OrderRequest request, boolean mayEnterOrder, boolean inOrder) {
     if (mayEnterOrder) {
-      if (epochs.isWindowFull()) {
+      if (isBehindLedger()) {
         return Reason.SETTLEMENT_LAG;
       }
       if (diskFull) {

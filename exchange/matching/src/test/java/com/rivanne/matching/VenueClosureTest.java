@@ -1,8 +1,10 @@
 package com.rivanne.matching;
 
 import static com.rivanne.matching.Requests.createBuy;
+import static com.rivanne.matching.Requests.createCancel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.control.AuctionCommand.SetClosed;
 import com.rivanne.cluster.control.ChangeCommand.BookSplit;
@@ -24,7 +26,7 @@ import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A shard between a restore or recovery and the reopening. */
+/** A shard that lacks the ledger's latest step, or awaits the reopening. */
 class VenueClosureTest {
   private static final List<Integer> IDS = List.of(0);
 
@@ -105,6 +107,26 @@ class VenueClosureTest {
     announceState(new VenueState(1, Stage.CONFIRMED, null));
     shard.applyCommand(booking);
     assertThat(listRecords()).map(ChangeRecord::state).containsExactly(State.APPLIED);
+  }
+
+  @Test
+  void shouldRefuseOrdersOnlyWhileTheirEntryIsPastTheEndOfTrading() {
+    ScheduleProgress trading = createStep(1, ScheduleAction.START_TRADING, 1);
+    announceState(new VenueState(0, Stage.OPEN, trading, 5_000));
+    shard.restartFromSnapshot();
+
+    assertThat(submitAt(6_000, createBuy("a", 1, 1))).isEqualTo(Reason.NONE);
+    assertThat(submitAt(6_001, createBuy("b", 1, 1))).isEqualTo(Reason.SETTLEMENT_LAG);
+    assertThat(submitAt(6_001, createCancel("c", "a"))).isEqualTo(Reason.NONE);
+    // The clock was wrong, and the shard's time stays ahead.
+    assertThat(submitAt(4_000, createBuy("d", 1, 1))).isEqualTo(Reason.NONE);
+    announceState(new VenueState(0, Stage.OPEN, trading, 9_000));
+    assertThat(submitAt(7_000, createBuy("e", 1, 1))).isEqualTo(Reason.NONE);
+  }
+
+  private Reason submitAt(long timeMs, OrderRequest request) {
+    byte[] entry = ShardEntries.encodeRequests(shard.encodeRecords(List.of(request)), 0, false);
+    return shard.applyEntry(ShardEntries.addTime(entry, timeMs * 1_000)).getFirst().reason();
   }
 
   private static ScheduleProgress createStep(long number, ScheduleAction action, int day) {

@@ -237,9 +237,9 @@ class TradingScheduleTest {
     waitForStep(ScheduleAction.START_TRADING);
     scenario.runFor(Duration.ofSeconds(OPEN + 11 - getElapsedSeconds()));
     List<SimulatedNode> nodes = scenario.cluster.getNodes(role);
-    nodes.forEach(node -> node.getHost().pauseProcess());
+    nodes.forEach(SimulatedNode::losePower);
     scenario.runFor(Duration.ofSeconds(30));
-    nodes.forEach(node -> node.getHost().resumeProcess());
+    nodes.forEach(SimulatedNode::restartProcess);
 
     finishDay();
 

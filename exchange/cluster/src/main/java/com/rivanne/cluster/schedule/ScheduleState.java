@@ -85,6 +85,17 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
         : 0;
   }
 
+  /** Returns the {@link VenueState#tradingEndMs} of the latest step. */
+  public long getTradingEndMs() {
+    TradingSchedule schedule = choice.schedule();
+    return schedule != null
+            && progress != null
+            && progress.sessionDate() != null
+            && progress.step().action() == ScheduleAction.START_TRADING
+        ? schedule.getTradingEndTime(progress.sessionDate()).toEpochMilli()
+        : VenueState.NO_END;
+  }
+
   public static ScheduleState readFrom(ByteReader reader) {
     return new ScheduleState(
         ScheduleChange.readFrom(reader), ScheduleProgress.readNullable(reader));

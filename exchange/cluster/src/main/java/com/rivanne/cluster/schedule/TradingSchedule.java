@@ -89,6 +89,10 @@ public record TradingSchedule(
         .filter(transition -> transition.time().isAfter(time));
   }
 
+  Instant getTradingEndTime(LocalDate date) {
+    return toInstant(date, specialDays.getOrDefault(date, times).closingAuction());
+  }
+
   /** Returns whether {@code date} has a session, whose close is not after {@code time}. */
   boolean hasSessionClosed(LocalDate date, Instant time) {
     return streamTransitions(date)

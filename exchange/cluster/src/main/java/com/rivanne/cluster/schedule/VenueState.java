@@ -1,5 +1,6 @@
 package com.rivanne.cluster.schedule;
 
+import java.util.concurrent.TimeUnit;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param accessRevision that of the ledger's {@code ClientAccess}
  * @param progress null before the schedule's first step
+ * @param tradingEndMs the Unix time at which the continuous trading of that step ends, or {@link #NO_END}
  */
-public record VenueState(long accessRevision, Stage stage, @Nullable ScheduleProgress progress) {
+public record VenueState(long accessRevision, Stage stage, @Nullable ScheduleProgress progress, long tradingEndMs) {
+  public static final long NO_END = 0;
   public static final VenueState INITIAL = new VenueState(0, Stage.OPEN, null);
 
   /** Closes a restored or recovered shard, which does not know the revision of that closure. */
   public static final VenueState DATA_LOSS = new VenueState(0, Stage.CLOSED, null);
+
+  // Above the usual delay of a step.
+  private static final long MAX_STEP_DELAY_MS = 1_000;
 
   /** The stages from a restore or recovery to the reopening, in order. The ordinal is the code. */
   public enum Stage {
@@ -24,6 +30,17 @@ public record VenueState(long accessRevision, Stage stage, @Nullable SchedulePro
     /** The operator has confirmed the reopening. Only uncrosses and clients still wait. */
     CONFIRMED,
     OPEN
+  }
+
+  /** Creates a state whose phase has no scheduled end. */
+  public VenueState(long accessRevision, Stage stage, @Nullable ScheduleProgress progress) {
+    this(accessRevision, stage, progress, NO_END);
+  }
+
+  /** Returns whether a shard in this state lacks the step that has ended continuous trading. */
+  public boolean isStepOverdue(long timeUs) {
+    return tradingEndMs != NO_END
+        && timeUs > TimeUnit.MILLISECONDS.toMicros(tradingEndMs + MAX_STEP_DELAY_MS);
   }
 
   /** Returns the number of the schedule's latest step, or 0. */
@@ -41,27 +58,28 @@ public record VenueState(long accessRevision, Stage stage, @Nullable SchedulePro
   /** Returns a shard's state after {@code announced}, which may be a delayed or repeated one. */
   public VenueState applyAnnouncement(VenueState announced) {
     if (announced.equals(DATA_LOSS)) {
-      return new VenueState(accessRevision + 1, Stage.CLOSED, progress);
+      return new VenueState(accessRevision + 1, Stage.CLOSED, progress, tradingEndMs);
     }
     if (!announced.hasReachedStageOf(this)) {
       return this;
     }
-    boolean takesStep =
-        announced.stage != Stage.CLOSED && announced.getStepNumber() > getStepNumber();
-    return new VenueState(
-        announced.accessRevision, announced.stage, takesStep ? announced.progress : progress);
+    // A new schedule can move the end of a step that the shard has.
+    return announced.stage != Stage.CLOSED && announced.getStepNumber() >= getStepNumber()
+        ? announced
+        : new VenueState(announced.accessRevision, announced.stage, progress, tradingEndMs);
   }
 
   public static VenueState readFrom(ByteReader reader) {
     return new VenueState(
         reader.readVarLong(),
         reader.readEnum(Stage.values()),
-        ScheduleProgress.readNullable(reader));
+        ScheduleProgress.readNullable(reader), reader.readVarLong());
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(accessRevision);
     writer.writeByte(stage.ordinal());
     ScheduleProgress.writeNullable(writer, progress);
+    writer.writeVarLong(tradingEndMs);
   }
 }

@@ -92,6 +92,11 @@ public final class Auctions {
     return isUncrossing() || markets.stream().anyMatch(Market::delaysDayClose);
   }
 
+  /** Returns whether continuous trading has ended before the current entry, without its step. */
+  public boolean isStepOverdue() {
+    return venue.isStepOverdue(history.getEntryTimeUs());
+  }
+
   public ClosingPriceLog getClosingPrices() {
     return closingPrices;
   }
@@ -140,7 +145,7 @@ public final class Auctions {
    */
   public void advanceClock() {
     if (daySchedule != null) {
-      boolean isVenueOpen = venue.stage() == VenueState.Stage.OPEN;
+      boolean isVenueOpen = venue.stage() == VenueState.Stage.OPEN && !isStepOverdue();
       long epochCount = clock.advanceTime(daySchedule.get().closeEpoch(), isVenueOpen);
       if (epochCount > 0) {
         extendHaltedAuctions(epochCount);

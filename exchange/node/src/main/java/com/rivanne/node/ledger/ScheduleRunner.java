@@ -80,7 +80,7 @@ final class ScheduleRunner {
     return new VenueState(
         access.revision(),
         access.closed() ? closedStage : Stage.OPEN,
-        ledger.getTradingSchedule().progress());
+        ledger.getTradingSchedule().progress(), getTradingEndMs());
   }
 
   /** The operator repeats the call until {@link #isReadyToReopen}, also to the next leader. */
@@ -132,6 +132,15 @@ final class ScheduleRunner {
         recordDelay(
             "the schedule waits, because the ledger's leader cannot resolve its time zone", 0);
       }
+    }
+  }
+
+  private long getTradingEndMs() {
+    try {
+      return ledger.getTradingSchedule().getTradingEndMs();
+    } catch (DateTimeException _) {
+      // proposeDueEntry reports it.
+      return VenueState.NO_END;
     }
   }
 
@@ -238,7 +247,8 @@ final class ScheduleRunner {
     return listShards(
         status ->
             !status.venue().hasReachedStageOf(venue)
-                || status.venue().getStepNumber() < venue.getStepNumber());
+                || status.venue().getStepNumber() < venue.getStepNumber()
+                || status.venue().tradingEndMs() != venue.tradingEndMs());
   }
 
   /** Returns the shards whose status matches {@code condition}, or is unknown. */
