@@ -35,10 +35,20 @@ final class NaiveMarket {
   }
 
   void startAuction(AuctionType type) {
-    auctionNumber += type == auction ? 0 : 1;
-    auction = type;
-    closed = false;
-    remainingSealCount = 0;
+    if (type != auction) {
+      auctionNumber++;
+      auction = type;
+      closed = false;
+      remainingSealCount = 0;
+    }
+  }
+
+  /** An auction with an end has at least 50 whole epochs after a halt. */
+  void setHalted(boolean value) {
+    if (halted && remainingSealCount > 0) {
+      remainingSealCount = Math.max(remainingSealCount, 51);
+    }
+    halted = value;
   }
 
   void startTimer(boolean mayExtend) {

@@ -108,7 +108,7 @@ final class NaiveVenue {
   void applyCommand(ShardCommand command) {
     switch (command) {
       case ShardCommand.SetHalted(var ids, boolean halted) ->
-          selectMarkets(ids).forEach(market -> market.halted = halted);
+          selectMarkets(ids).forEach(market -> market.setHalted(halted));
       case AuctionCommand auctionCommand -> applyAuctionCommand(auctionCommand);
       case ShardCommand.SetFirmControl control -> {
         firmControls.addFirst(control);
@@ -133,7 +133,7 @@ final class NaiveVenue {
     switch (command) {
       case AuctionCommand.StartAuctions(var ids, AuctionType type, long referencePrice) -> {
         for (NaiveMarket market : selectMarkets(ids)) {
-          market.halted = false;
+          market.setHalted(false);
           market.setReferences(referencePrice);
           market.startAuction(type);
         }
