@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     name = "reopen",
     description = {
       "Admit clients again after 'restore' or 'recover'.",
-      "Without --confirm, lists the valid credentials and what to check, and stays closed."
+      "Without --confirm, lists what to check and what will happen, and stays closed."
     })
 public final class ReopenCommand extends ClusterCommand {
   private static final String LOST_COMMANDS =
@@ -39,7 +39,7 @@ public final class ReopenCommand extends ClusterCommand {
 
   @Option(
       names = "--confirm",
-      description = "Confirm that every revocation, block, limit, halt and band is in force.")
+      description = "Confirm that every lost command of the checklist has been repeated.")
   boolean confirmed;
 
   @Mixin CredentialOptions options = new CredentialOptions();
