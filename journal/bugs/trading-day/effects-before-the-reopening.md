@@ -11,6 +11,9 @@ close of the catch-up started instrument changes.
 confirms, a shard takes no step, and neither starts nor books a change. An instrument with an overdue change is halted, which keeps its book empty. Until the venue is open,
 the auctions' time stands still, and each uncross then waits 50 epochs. Announcements are ordered by the closure's revision, so a delayed cut reopens nothing.
 
+A later independent test (a model) cut one gateway off from the ledger. It never heard that the ledger's recovery had closed the venue, and its orders traded. A closed shard therefore refuses
+orders itself, as `settlement_lag`.
+
 Orders of a day that the venue had closed before the loss still expire in the catch-up, as they had in the lost history.
 
 `reopen` listed only blocks, limits, halts and bands as possibly lost; a test of the operator's messages (a model) lost a bust, a split and a schedule without a word.

@@ -273,7 +273,9 @@ public final class ShardHistory {
     recorder.advanceTime(timeUs);
   }
 
-  /** Returns the argument of the last {@link #advanceTime}, which unlike the shard's time can fall. */
+  /**
+   * Returns the argument of the last {@link #advanceTime}, which unlike the shard's time can fall.
+   */
   public long getEntryTimeUs() {
     return entryTimeUs;
   }

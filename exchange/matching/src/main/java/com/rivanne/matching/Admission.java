@@ -84,14 +84,14 @@ abstract sealed class Admission permits RequestAdmission, LegacyRequestAdmission
     return true;
   }
 
-  /** Returns whether the shard's window is full, or it would trade outside its session. */
-  final boolean isBehindLedger() {
-    return epochs.isWindowFull() || engine.getAuctions().isStepOverdue();
+  /** Returns whether the shard's window is full, or it waits for a step or for the reopening. */
+  final boolean isWaitingForLedger() {
+    return epochs.isWindowFull() || engine.getAuctions().refusesOrders();
   }
 
   final Reason findRefusal(OrderRequest request, boolean mayEnterOrder, boolean inOrder) {
     if (mayEnterOrder) {
-      if (isBehindLedger()) {
+      if (isWaitingForLedger()) {
         return Reason.SETTLEMENT_LAG;
       }
       if (diskFull) {

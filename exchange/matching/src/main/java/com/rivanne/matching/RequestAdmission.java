@@ -48,7 +48,7 @@ final class RequestAdmission extends Admission {
 
   @Override
   void startRequests() {
-    maxOrdinaryDay = diskFull || isBehindLedger() ? -1 : days.getOpenDay();
+    maxOrdinaryDay = diskFull || isWaitingForLedger() ? -1 : days.getOpenDay();
     hasRecordsOutsideHistory = days.hasRecordsOutsideHistory() || references.hasRejections();
   }
 

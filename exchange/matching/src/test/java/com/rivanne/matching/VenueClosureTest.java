@@ -4,7 +4,6 @@ import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createCancel;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.control.AuctionCommand.SetClosed;
 import com.rivanne.cluster.control.ChangeCommand.BookSplit;
@@ -20,6 +19,7 @@ import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.schedule.ScheduleProgress;
 import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.cluster.schedule.VenueState.Stage;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.TradingPhase;
 import java.time.LocalDate;
@@ -68,8 +68,7 @@ class VenueClosureTest {
     shard.restartFromSnapshot();
 
     assertThat(listRecords()).map(ChangeRecord::state).containsExactly(State.SCHEDULED);
-    assertThat(shard.submitRequest(createBuy("early", 1, 1)).reason())
-        .isEqualTo(Reason.INSTRUMENT_HALTED);
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.HALTED);
     shard.applyCommand(new WithdrawChange(IDS, "delisting"));
     announceState(new VenueState(2, Stage.OPEN, null));
     assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.TRADING);
@@ -122,6 +121,16 @@ class VenueClosureTest {
     assertThat(submitAt(4_000, createBuy("d", 1, 1))).isEqualTo(Reason.NONE);
     announceState(new VenueState(0, Stage.OPEN, trading, 9_000));
     assertThat(submitAt(7_000, createBuy("e", 1, 1))).isEqualTo(Reason.NONE);
+  }
+
+  /** A gateway that cannot reach the ledger has not heard of the closure. */
+  @Test
+  void shouldRefuseOrdersUntilTheConfirmation() {
+    announceState(new VenueState(1, Stage.CLOSED, null));
+    assertThat(submitAt(1, createBuy("a", 1, 1))).isEqualTo(Reason.SETTLEMENT_LAG);
+
+    announceState(new VenueState(1, Stage.CONFIRMED, null));
+    assertThat(submitAt(2, createBuy("a", 1, 1))).isEqualTo(Reason.NONE);
   }
 
   private Reason submitAt(long timeMs, OrderRequest request) {

@@ -141,7 +141,8 @@ public final class Node {
                     role::getOpenEpoch,
                     role::collectActivity,
                     role::isLedgerUnreachable,
-                    role::getFrozenShards, () -> null);
+                    role::getFrozenShards,
+                    () -> null);
               }
               case LEDGER -> {
                 var role =
@@ -149,7 +150,12 @@ public final class Node {
                         host, loopIndex, cluster, node, settings.ledger(), initialCredentials);
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(
-                    replicas, _ -> role.getSettledEpoch(), _ -> {}, () -> false, List::of, role::describeLateStep);
+                    replicas,
+                    _ -> role.getSettledEpoch(),
+                    _ -> {},
+                    () -> false,
+                    List::of,
+                    role::describeLateStep);
               }
               case GATEWAY -> throw new IllegalArgumentException(node.name() + " has no replicas");
             });

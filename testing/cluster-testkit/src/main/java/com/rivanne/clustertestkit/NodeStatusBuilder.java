@@ -41,6 +41,7 @@ public final class NodeStatusBuilder {
         /* nearHeapLimit= */ false,
         /* estimatedHeapBytes= */ 0,
         downloadExceedsSpace,
-        /* slow= */ false, /* lateStep= */ "");
+        /* slow= */ false,
+        /* lateStep= */ "");
   }
 }

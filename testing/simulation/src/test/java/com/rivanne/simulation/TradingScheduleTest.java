@@ -2,12 +2,9 @@ package com.rivanne.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.EnumSource;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
-import com.rivanne.protocol.Prices;
-import com.rivanne.protocol.AuctionType;
-import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
@@ -20,6 +17,8 @@ import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.operator.schedule.ScheduleClient;
 import com.rivanne.protocol.Action;
+import com.rivanne.protocol.AuctionType;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.Side;
@@ -45,6 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -243,7 +243,8 @@ class TradingScheduleTest {
 
     finishDay();
 
-    long endTimeUs = ChronoUnit.MICROS.between(Instant.EPOCH, start.plusSeconds(CLOSING_AUCTION + 1));
+    long endTimeUs =
+        ChronoUnit.MICROS.between(Instant.EPOCH, start.plusSeconds(CLOSING_AUCTION + 1));
     assertThat(scenario.liveStream.reports())
         .filteredOn(Report::aggressor)
         .allMatch(fill -> fill.timeUs() <= endTimeUs);

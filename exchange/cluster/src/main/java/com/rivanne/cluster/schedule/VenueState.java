@@ -1,8 +1,8 @@
 package com.rivanne.cluster.schedule;
 
-import java.util.concurrent.TimeUnit;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param accessRevision that of the ledger's {@code ClientAccess}
  * @param progress null before the schedule's first step
- * @param tradingEndMs the Unix time at which the continuous trading of that step ends, or {@link #NO_END}
+ * @param tradingEndMs the Unix time at which the continuous trading of that step ends, or {@link
+ *     #NO_END}
  */
-public record VenueState(long accessRevision, Stage stage, @Nullable ScheduleProgress progress, long tradingEndMs) {
+public record VenueState(
+    long accessRevision, Stage stage, @Nullable ScheduleProgress progress, long tradingEndMs) {
   public static final long NO_END = 0;
   public static final VenueState INITIAL = new VenueState(0, Stage.OPEN, null);
 
@@ -25,7 +27,10 @@ public record VenueState(long accessRevision, Stage stage, @Nullable SchedulePro
 
   /** The stages from a restore or recovery to the reopening, in order. The ordinal is the code. */
   public enum Stage {
-    /** No step applies, no instrument change starts or completes, and no auction uncrosses. */
+    /**
+     * No order is accepted, no step applies, no instrument change starts or completes, and no
+     * auction uncrosses.
+     */
     CLOSED,
     /** The operator has confirmed the reopening. Only uncrosses and clients still wait. */
     CONFIRMED,
@@ -37,10 +42,14 @@ public record VenueState(long accessRevision, Stage stage, @Nullable SchedulePro
     this(accessRevision, stage, progress, NO_END);
   }
 
-  /** Returns whether a shard in this state lacks the step that has ended continuous trading. */
-  public boolean isStepOverdue(long timeUs) {
-    return tradingEndMs != NO_END
-        && timeUs > TimeUnit.MILLISECONDS.toMicros(tradingEndMs + MAX_STEP_DELAY_MS);
+  /**
+   * Returns whether a shard in this state refuses orders: the venue is closed, or continuous
+   * trading has ended and the shard lacks that step.
+   */
+  public boolean refusesOrders(long timeUs) {
+    return stage == Stage.CLOSED
+        || (tradingEndMs != NO_END
+            && timeUs > TimeUnit.MILLISECONDS.toMicros(tradingEndMs + MAX_STEP_DELAY_MS));
   }
 
   /** Returns the number of the schedule's latest step, or 0. */
@@ -73,7 +82,8 @@ public record VenueState(long accessRevision, Stage stage, @Nullable SchedulePro
     return new VenueState(
         reader.readVarLong(),
         reader.readEnum(Stage.values()),
-        ScheduleProgress.readNullable(reader), reader.readVarLong());
+        ScheduleProgress.readNullable(reader),
+        reader.readVarLong());
   }
 
   public void writeTo(ByteWriter writer) {

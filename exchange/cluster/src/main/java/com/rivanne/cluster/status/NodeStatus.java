@@ -22,7 +22,8 @@ import java.util.List;
  * @param estimatedHeapBytes a matching node's estimate of its live heap
  * @param downloadExceedsSpace whether a snapshot download waits for free disk space
  * @param slow whether its delay is far above its peers', so that it leads only if no other can
- * @param lateStep which step of the schedule is late and why, if the node leads the ledger, or empty
+ * @param lateStep which step of the schedule is late and why, if the node leads the ledger, or
+ *     empty
  */
 public record NodeStatus(
     long processId,
@@ -63,7 +64,7 @@ public record NodeStatus(
         reader.readVarLong(),
         reader.readBoolean(),
         reader.readBoolean(),
- reader.readString());
+        reader.readString());
   }
 
   public void writeTo(ByteWriter writer) {

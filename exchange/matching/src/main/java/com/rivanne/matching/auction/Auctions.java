@@ -92,9 +92,9 @@ public final class Auctions {
     return isUncrossing() || markets.stream().anyMatch(Market::delaysDayClose);
   }
 
-  /** Returns whether continuous trading has ended before the current entry, without its step. */
-  public boolean isStepOverdue() {
-    return venue.isStepOverdue(history.getEntryTimeUs());
+  /** Returns {@link VenueState#refusesOrders} for the current entry. */
+  public boolean refusesOrders() {
+    return venue.refusesOrders(history.getEntryTimeUs());
   }
 
   public ClosingPriceLog getClosingPrices() {
@@ -145,7 +145,7 @@ public final class Auctions {
    */
   public void advanceClock() {
     if (daySchedule != null) {
-      boolean isVenueOpen = venue.stage() == VenueState.Stage.OPEN && !isStepOverdue();
+      boolean isVenueOpen = venue.stage() == VenueState.Stage.OPEN && !refusesOrders();
       long epochCount = clock.advanceTime(daySchedule.get().closeEpoch(), isVenueOpen);
       if (epochCount > 0) {
         extendHaltedAuctions(epochCount);

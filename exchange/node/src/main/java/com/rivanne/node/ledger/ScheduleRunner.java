@@ -80,7 +80,8 @@ final class ScheduleRunner {
     return new VenueState(
         access.revision(),
         access.closed() ? closedStage : Stage.OPEN,
-        ledger.getTradingSchedule().progress(), getTradingEndMs());
+        ledger.getTradingSchedule().progress(),
+        getTradingEndMs());
   }
 
   /** The operator repeats the call until {@link #isReadyToReopen}, also to the next leader. */
@@ -161,6 +162,11 @@ final class ScheduleRunner {
           0);
     } else if (next != null) {
       proposeStep(state, next);
+    } else if (state.progress() != null && timeMs < state.progress().timeMs()) {
+      recordDelay(
+          "the schedule waits until %s, the time of its last step; correct the clocks, and set it again"
+              .formatted(Instant.ofEpochMilli(state.progress().timeMs())),
+          0);
     } else {
       currentState = state;
       hasDueDayClose = dayClose.day() != 0 || calendar.isClosing();
@@ -173,12 +179,7 @@ final class ScheduleRunner {
   /** Proposes {@code dayClose} if it is due, once the shards have completed {@code progress}. */
   private void completeStep(ScheduleProgress progress, DayCommand dayClose) {
     List<Integer> lateShards = listLateShards();
-    if (dayClose.requestTimeMs() < progress.timeMs()) {
-      recordDelay(
-          "the schedule waits until %s, the time of its last step; correct the clocks, and set it again"
-              .formatted(Instant.ofEpochMilli(progress.timeMs())),
-          0);
-    } else if (!lateShards.isEmpty()) {
+    if (!lateShards.isEmpty()) {
       recordDelay(describeStep(progress) + " is late on " + GroupNames.formatShards(lateShards), 0);
     } else if (ledger.getAccess().closed() || !ledger.isApplicable(dayClose)) {
       delay = null;

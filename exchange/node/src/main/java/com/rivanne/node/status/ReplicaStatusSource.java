@@ -1,6 +1,5 @@
 package com.rivanne.node.status;
 
-import org.jspecify.annotations.Nullable;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.cluster.status.GroupStatus.Phase;
@@ -15,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the replicas of one event loop. */
 public final class ReplicaStatusSource implements StatusSource {
@@ -31,7 +31,8 @@ public final class ReplicaStatusSource implements StatusSource {
       IntToLongFunction epochByGroupId,
       Consumer<Activity> activityCollector,
       BooleanSupplier ledgerUnreachable,
-      Supplier<List<Integer>> frozenShards, Supplier<@Nullable String> lateStep) {
+      Supplier<List<Integer>> frozenShards,
+      Supplier<@Nullable String> lateStep) {
     this.lateStep = lateStep;
     this.frozenShards = frozenShards;
     this.ledgerUnreachable = ledgerUnreachable;

@@ -1,6 +1,5 @@
 package com.rivanne.node.status;
 
-import java.util.Objects;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
@@ -18,6 +17,7 @@ import com.rivanne.transport.Host;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -169,7 +169,8 @@ public final class StatusService {
               nearHeapLimit,
               hosted == null ? 0 : hosted.estimateHeapBytes(),
               downloadExceedsSpace,
-              slow, Objects.requireNonNullElse(lateStep, ""))
+              slow,
+              Objects.requireNonNullElse(lateStep, ""))
           .writeTo(connection.beginFrame());
       connection.endFrame();
       collecting = false;

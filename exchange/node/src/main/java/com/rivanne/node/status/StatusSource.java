@@ -1,9 +1,9 @@
 package com.rivanne.node.status;
 
-import org.jspecify.annotations.Nullable;
 import com.rivanne.cluster.status.Activity;
 import com.rivanne.cluster.status.GroupStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop's part of a node's status. Called on that loop. */
 public interface StatusSource {
