@@ -10,6 +10,7 @@
 - [`replay` omitted rows after a revocation](replay-after-revocation.md)
 - [`replay` withheld a row because a later one needed its trading day](replay-before-an-undecidable-row.md)
 - [`replay` applied rows behind one that needed its trading day](replay-behind-undecidable-rows.md)
+- [`replay` applied a row that it had reported as not executed](replay-delayed-row.md)
 - [`replay` denied a symbol that was added while it ran](replay-denies-added-symbol.md)
 - [`replay` ran cancels ahead of undecided rows, and never finished under a rate limit](replay-order.md)
 - [`status` offered `trust` during an ordinary restart](status-during-a-restart.md)

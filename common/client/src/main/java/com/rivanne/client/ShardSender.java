@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * and starts again at the oldest request. It then sends as many attempts as got a final result
  * while it waited, at least one, and raises that limit with each final result. So wasted attempts
  * stay proportional to progress, and a busy session keeps its share of a shard whose queue is full.
+ *
+ * <p>An unanswered attempt can reach the shard at any time, and requires only its direct
+ * predecessor. So before strict order continues behind an undecided request, it moves the remaining
+ * requests to sequences beyond all such attempts. No later decision can then enable one of them.
  */
 final class ShardSender {
   private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -36,6 +40,12 @@ final class ShardSender {
   private long nextSendSequence;
   // From this sequence on, no request was adopted or has had a failed or a last attempt.
   private long steadySequence;
+  // Added to a sequence of the window when it is sent.
+  private long sequenceOffset;
+  // Above every sequence that has had an unanswered attempt with the current offset.
+  private long unansweredEndSequence;
+  // Strict order has left a request undecided, and no later one has been sent since.
+  private boolean skipsSequence;
   private int inFlightCount;
   private int inFlightLimit;
   private int inFlightLimitIncrement;
@@ -119,7 +129,8 @@ final class ShardSender {
   }
 
   /** Handles the gateway's answer to an attempt. */
-  void onAnswer(long sequence, Reason reason, long orderId, int recordedDay) {
+  void onAnswer(long sentSequence, Reason reason, long orderId, int recordedDay) {
+    long sequence = sentSequence - sequenceOffset;
     PendingRequest pending = window.findRequest(sequence);
     if (pending == null || !pending.inFlight) {
       return;
@@ -194,7 +205,7 @@ final class ShardSender {
         predecessorMayRetry |= !pending.lastAttempt || options.strictOrder();
       } else if (undecided.blocksRequest(pending.request, sequence)) {
         abandonRequest(sequence, undecided.selectReason(pending.request, sequence, blockingReason));
-      } else if (!predecessorMayRetry) {
+      } else if (!predecessorMayRetry && !mustAwaitAnswers()) {
         // No predecessor will be retried, so this request need not depend on their success.
         pending.lastAttempt = true;
         predecessorMayRetry = options.strictOrder();
@@ -261,6 +272,7 @@ final class ShardSender {
     }
     while (nextSendSequence < window.getEndSequence()
         && inFlightCount < inFlightLimit
+        && !mustAwaitAnswers()
         && router.canSendRequests()) {
       long sequence = nextSendSequence++;
       PendingRequest pending = window.findRequest(sequence);
@@ -301,13 +313,26 @@ final class ShardSender {
     sendWaitingRequests();
   }
 
+  /** Returns whether an attempt in flight may still stay unanswered behind a skipped sequence. */
+  private boolean mustAwaitAnswers() {
+    return skipsSequence && inFlightCount > 0;
+  }
+
   private void sendAttempt(PendingRequest pending, long sequence) {
+    if (skipsSequence && unansweredEndSequence > window.getFirstSequence()) {
+      sequenceOffset += window.getSpan();
+      unansweredEndSequence = 0;
+    }
+    skipsSequence = false;
     pending.inFlight = true;
     inFlightCount++;
     boolean requiresPredecessor =
         options.retryRefusals() && !pending.lastAttempt && sequence > window.getFirstSequence();
     router.writeRequest(
-        pending.request, pending.request.getTradingDay(), sequence, requiresPredecessor);
+        pending.request,
+        pending.request.getTradingDay(),
+        sequence + sequenceOffset,
+        requiresPredecessor);
   }
 
   private void endAttempt(PendingRequest pending, Reason reason) {
@@ -315,6 +340,9 @@ final class ShardSender {
     pending.possiblyApplied |= reason.getStatus() == ResultStatus.UNKNOWN;
     inFlightCount--;
     if (!reason.endsRetries()) {
+      if (pending.possiblyApplied) {
+        unansweredEndSequence = window.getEndSequence();
+      }
       steadySequence = window.getEndSequence();
     }
   }
@@ -324,7 +352,9 @@ final class ShardSender {
     if (pending != null && pending.inFlight) {
       endAttempt(pending, Reason.TIMEOUT);
     }
-    completeRequest(sequence, reason, OrderIds.NONE, 0);
+    // The reason may be that of a predecessor, which says nothing about an unanswered attempt.
+    boolean unknown = pending != null && pending.possiblyApplied;
+    completeRequest(sequence, unknown ? Reason.TIMEOUT : reason, OrderIds.NONE, 0);
   }
 
   private void completeRequest(long sequence, Reason reason, long orderId, int recordedDay) {
@@ -332,6 +362,7 @@ final class ShardSender {
     boolean unknown = pending.possiblyApplied && !reason.endsRetries();
     if (options.strictOrder() && (unknown || !reason.getStatus().isFinal())) {
       undecided.addRequest(pending.request, sequence, reason);
+      skipsSequence = true;
     }
     router.deliverResult(pending, unknown ? Reason.TIMEOUT : reason, orderId, recordedDay);
   }

@@ -70,6 +70,9 @@ final class FakeVenue {
   int standbyMessageCount;
   boolean resultsDropped;
 
+  /** While not null, gets each attempt as a task that decides it without an answer. */
+  List<Runnable> delayedAttempts;
+
   /** The gateways send nothing to the sessions of these streams. */
   final Set<Long> silencedStreamIds = new HashSet<>();
 
@@ -190,10 +193,13 @@ final class FakeVenue {
     private void onRequest() {
       OrderRequest request = new OrderRequest();
       long sequence = decoder.readRequest(request);
+      boolean requiresPredecessor = decoder.isPredecessorRequired();
       attemptCount++;
-      Reason refusal =
-          FIRMS.contains(request.getFirm()) ? refusalPolicy.apply(request) : Reason.NOT_AUTHORIZED;
-      Reason reason = refusal == Reason.NONE ? applyRequest(request, sequence) : refusal;
+      if (delayedAttempts != null) {
+        delayedAttempts.add(() -> decideRequest(request, sequence, requiresPredecessor));
+        return;
+      }
+      Reason reason = decideRequest(request, sequence, requiresPredecessor);
       long orderId =
           orderIdsByClientId.getOrDefault(request.getClientOrderId().toString(), OrderIds.NONE);
       if (!resultsDropped) {
@@ -204,14 +210,20 @@ final class FakeVenue {
       }
     }
 
-    private Reason applyRequest(OrderRequest request, long sequence) {
+    private Reason decideRequest(OrderRequest request, long sequence, boolean requiresPredecessor) {
+      Reason refusal =
+          FIRMS.contains(request.getFirm()) ? refusalPolicy.apply(request) : Reason.NOT_AUTHORIZED;
+      return refusal == Reason.NONE
+          ? applyRequest(request, sequence, requiresPredecessor)
+          : refusal;
+    }
+
+    private Reason applyRequest(OrderRequest request, long sequence, boolean requiresPredecessor) {
       int shard = shardListing.findShard(request);
       String id = request.getClientOrderId().toString();
       List<Long> stream = List.of(streamId, (long) shard);
       long highestSequence = highestSequenceByStream.getOrDefault(stream, 0L);
-      if (decoder.isPredecessorRequired()
-          ? sequence == highestSequence + 1
-          : sequence > highestSequence) {
+      if (requiresPredecessor ? sequence == highestSequence + 1 : sequence > highestSequence) {
         highestSequenceByStream.put(stream, sequence);
         orderIdsByClientId.putIfAbsent(
             id, OrderIds.createOrderId(shard, orderIdsByClientId.size() + 1L));

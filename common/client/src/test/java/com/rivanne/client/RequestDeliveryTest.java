@@ -5,8 +5,10 @@ import static com.rivanne.client.ClientFixture.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.protocol.Action;
+import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.ResultStatus;
 import com.rivanne.protocol.Side;
 import java.math.BigDecimal;
@@ -256,6 +258,35 @@ class RequestDeliveryTest {
     assertThat(fixture.awaitValue(client.submitRequest(ORDER.toCancel("later"))).reason())
         .isEqualTo(Reason.TRADING_DAY_REQUIRED);
     assertThat(venue.orderIdsByClientId).isEmpty();
+  }
+
+  @Test
+  void shouldNotApplyADelayedAttemptBehindAnUndecidedRequestInStrictOrder() {
+    venue.shardListing =
+        new ReferenceData(
+            FakeVenue.SHARD_COUNT,
+            List.of(new Instrument(0, "AAA", 100, 0), new Instrument(1, "BBB", 100, 0)));
+    venue.logonListing = venue.shardListing;
+    RivanneClient client = fixture.connectClient(RETRYING.withStrictOrder(true));
+    venue.refusalPolicy =
+        request ->
+            request.getClientOrderId().toString().equals("first")
+                ? Reason.TRADING_DAY_REQUIRED
+                : Reason.NONE;
+    List<Runnable> delayedAttempts = new ArrayList<>();
+    venue.delayedAttempts = delayedAttempts;
+    var _ = client.submitRequest(ORDER);
+    var other = client.submitRequest(createOrder("other", "BBB"));
+    var blocked = client.submitRequest(createOrder("blocked", "AAA"));
+    fixture.simulator.runUntil(() -> delayedAttempts.size() == 3, Duration.ofSeconds(1));
+    venue.delayedAttempts = null;
+    venue.getCurrentGateway().killProcess();
+    assertThat(fixture.awaitValue(other).isAccepted()).isTrue();
+
+    delayedAttempts.forEach(Runnable::run);
+
+    assertThat(venue.orderIdsByClientId).containsOnlyKeys("other");
+    assertThat(fixture.awaitValue(blocked).reason()).isEqualTo(Reason.TIMEOUT);
   }
 
   @Test
