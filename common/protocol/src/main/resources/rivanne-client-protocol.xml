@@ -226,6 +226,12 @@
     requests. A query by client order ID skips an order that was accepted at or after detailSequence, if an
     earlier day has used the ID too.
   -->
+  <!--
+    To close a stream of the same token on one shard, send firm 0, instrumentId -1, the shard's order ID with the
+    second highest report sequence, and the streamId, which must not be negative, as detailSequence. After a
+    QueryResult with reason 0, the shard refuses every new request of that stream with OUT_OF_ORDER. A connection
+    may close 64 streams.
+  -->
   <sbe:message name="Query" id="12" description="Client: looks up an order by either of its IDs">
     <field name="queryId" id="1" type="int64"/>
     <field name="orderId" id="2" type="int64" description="0 to look up by client order ID"/>

@@ -64,7 +64,8 @@ public final class ClientSession {
     this.resources = resources;
     this.listener = listener;
     this.options = options;
-    streamId = resources.loop.getRandom().nextLong();
+    // A query can close only a stream whose ID is not negative.
+    streamId = resources.loop.getRandom().nextLong() >>> 1;
     standbyKeeper = new StandbyKeeper(resources, token);
     link = new GatewayLink(resources, gateways, options, standbyKeeper, new LinkHandler());
     logon = new SessionLogon(resources, link, token, streamId, new LogonListener());

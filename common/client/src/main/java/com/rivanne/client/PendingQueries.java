@@ -3,6 +3,7 @@ package com.rivanne.client;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.wire.StreamClosures;
 import com.rivanne.transport.Connection;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -51,7 +52,8 @@ final class PendingQueries {
     if (pending == null) {
       return;
     }
-    if (pending.query.isFinishedBy(result.reason())) {
+    // Requests wait for a closure, and must get its refusal at once.
+    if (pending.query.isFinishedBy(result.reason()) || StreamClosures.isClosure(pending.query)) {
       completeQuery(result);
     } else {
       pending.possiblyApplied |= result.reason() == Reason.TIMEOUT;

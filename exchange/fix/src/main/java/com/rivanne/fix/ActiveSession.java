@@ -29,6 +29,7 @@ import com.rivanne.fix.session.ResendRange;
 import com.rivanne.fix.session.SessionOptions;
 import com.rivanne.fix.session.SessionState;
 import com.rivanne.fix.session.StateStore;
+import com.rivanne.fix.session.StreamFence;
 import com.rivanne.fix.venue.FixCounters;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
@@ -46,6 +47,8 @@ import quickfix.field.EndSeqNo;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
+import quickfix.field.RefSeqNum;
+import quickfix.field.SessionRejectReason;
 import quickfix.field.Text;
 
 /** A connection that owns its session: it exchanges messages and saves its progress. Loop-owned. */
@@ -68,6 +71,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final FixLink link;
   private final SessionOptions options;
   private final StateStore store;
+  private final StreamFence fence;
   private final ReportRelay relay;
   private final SessionState initialState;
   private final long historyId;
@@ -92,8 +96,8 @@ final class ActiveSession implements FixEngine.Listener {
   private long savedAtNs;
   private boolean progressUnsaved;
   private int outboundSequenceLimit;
-  // The inbound MsgSeqNums before the Logon that no resent application message accounts for.
-  private int possibleRefusalCount;
+  // The unread MsgSeqNums before the Logon that no resent application message accounts for.
+  private int unreadMessageCount;
   // Its gap fill waits for a save, or a failure of this gateway could lose the hidden reports.
   private @Nullable Message deferredResendRequest;
   private @Nullable Reset requestedReset;
@@ -111,6 +115,7 @@ final class ActiveSession implements FixEngine.Listener {
     loop = venue.getLoop();
     options = venue.getOptions();
     store = venue.getStore();
+    fence = venue.getFence();
     relay = venue.getRelay();
     initialState = venue.getLoadedState();
     historyId = venue.getHistoryId();
@@ -149,8 +154,10 @@ final class ActiveSession implements FixEngine.Listener {
     progressUnsaved = true;
     startedAtNs = loop.getTimeNs();
     savedAtNs = startedAtNs;
-    possibleRefusalCount = options.logonSequence() - initialState.nextInboundSequence();
-    possDups = new PossDupTracker(options.logonSequence(), possibleRefusalCount > 0);
+    int logonSequence = options.logonSequence();
+    unreadMessageCount = Math.max(0, logonSequence - initialState.firstUnreadSequence());
+    possDups =
+        new PossDupTracker(logonSequence, logonSequence > initialState.nextInboundSequence());
   }
 
   void answerLogon() {
@@ -294,7 +301,11 @@ final class ActiveSession implements FixEngine.Listener {
    * Saves exactly what was sent, so that the next connection neither skips nor repeats anything.
    */
   void close() {
-    store.saveState(stopSession());
+    SessionState state = stopSession();
+    if (!orderEntry.hasPendingRequests()) {
+      fence.endOwnStream();
+    }
+    store.saveState(state);
   }
 
   /** Stops all processing without closing the connection, and returns the final state. */
@@ -305,10 +316,12 @@ final class ActiveSession implements FixEngine.Listener {
     orderEntry.close();
     marketWatches.close();
     int nextSequence = messages.getNextSenderMsgSeqNum();
-    // An initiator that expects a higher number has discarded the messages of this connection.
-    return logoutExpectedSequence > nextSequence
-        ? createState(logoutExpectedSequence, null)
-        : createState(nextSequence, delivery.listUnconfirmedReports());
+    if (logoutExpectedSequence <= nextSequence) {
+      return createState(nextSequence, delivery.listUnconfirmedReports());
+    }
+    // The initiator has discarded the messages of this connection, and has had unknown ones.
+    refusals.recordUnknownAnswers();
+    return createState(logoutExpectedSequence, null);
   }
 
   @Override
@@ -316,7 +329,7 @@ final class ActiveSession implements FixEngine.Listener {
     int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
     boolean resent = sequence < options.logonSequence();
     probeTradingDay();
-    possibleRefusalCount -= resent ? 1 : 0;
+    unreadMessageCount -= resent && sequence >= initialState.firstUnreadSequence() ? 1 : 0;
     var request =
         new FixRequest(
             message,
@@ -374,6 +387,7 @@ final class ActiveSession implements FixEngine.Listener {
     switch (Fields.getMessageType(message)) {
       case MsgType.LOGON -> requestReset(message);
       case MsgType.RESEND_REQUEST -> handleResendRequest(message);
+      case MsgType.REJECT -> handleReject(message);
       case MsgType.LOGOUT -> {
         logoutExpectedSequence = parseExpectedSequence(message);
         deferredLogout = message;
@@ -454,6 +468,22 @@ final class ActiveSession implements FixEngine.Listener {
     }
   }
 
+  /** The initiator has counted the rejected message, and so will never ask for it. */
+  private void handleReject(Message reject) {
+    int sequence = Fields.findPositiveInt(reject, RefSeqNum.FIELD);
+    if (sequence >= messages.getFirstOutboundSequence()) {
+      confirmations.onResendRequest();
+      if (Fields.findPositiveInt(reject, SessionRejectReason.FIELD)
+          == SessionRejectReason.SENDINGTIME_ACCURACY_PROBLEM) {
+        delivery.withdrawDelivery(sequence);
+        logOut("the SendingTime of MsgSeqNum " + sequence + " was rejected; log on again");
+        return;
+      }
+      delivery.repeatRejectedReport(sequence);
+    }
+    engine.processMessage(reject);
+  }
+
   private void answerResendRequest(Message request) {
     quarantine.processResendRequest(request);
     // The gap fill may have replaced the previous probes.
@@ -505,7 +535,7 @@ final class ActiveSession implements FixEngine.Listener {
   }
 
   private void startReports() {
-    delivery.skipReceivedReports(possibleRefusalCount);
+    delivery.skipReceivedReports(unreadMessageCount);
     relay.startOutput(
         (message, shard, reportSequence) -> {
           probeTradingDay();
@@ -530,6 +560,7 @@ final class ActiveSession implements FixEngine.Listener {
     int nextInboundSequence = Math.min(messages.getNextTargetMsgSeqNum(), oldestRequest);
     return new SessionState(
         nextInboundSequence,
+        messages.getNextTargetMsgSeqNum(),
         requestDays.getDay(nextInboundSequence),
         nextOutboundSequence,
         Math.max(initialState.highestFillEpoch(), relay.getHighestFillEpoch()),

@@ -15,6 +15,7 @@ import com.rivanne.fix.session.Refusals;
 import com.rivanne.fix.session.SessionOptions;
 import com.rivanne.fix.session.SessionState;
 import com.rivanne.fix.session.StateStore;
+import com.rivanne.fix.session.StreamFence;
 import com.rivanne.fix.venue.SharedLimits;
 import com.rivanne.fix.venue.Venue;
 import com.rivanne.protocol.ExecutionReport;
@@ -54,6 +55,7 @@ final class VenueSession implements StateStore.Listener {
   private final Listener listener;
   private final ClientSession requests;
   private final ClientSession reports;
+  private final StreamFence fence;
   private final OrderSubmitter submitter;
   private final StateStore store;
   private final ListingBarrier listingBarrier;
@@ -78,9 +80,10 @@ final class VenueSession implements StateStore.Listener {
     SessionListener events = new GatewayEvents();
     requests = venue.openSession(token, ClientOptions.DEFAULT, events);
     reports = venue.openSession(token, ClientOptions.DEFAULT, events);
-    submitter = new OrderSubmitter(venue, requests);
+    fence = new StreamFence(venue, requests);
+    submitter = new OrderSubmitter(venue, requests, fence);
     listingBarrier = new ListingBarrier(venue.loop(), requests, listener::onBacklogChange);
-    store = new StateStore(venue.loop(), requests, options.name(), this);
+    store = new StateStore(venue.loop(), requests, options.name(), fence, this);
   }
 
   EventLoop getLoop() {
@@ -110,6 +113,10 @@ final class VenueSession implements StateStore.Listener {
 
   OrderSubmitter getSubmitter() {
     return submitter;
+  }
+
+  StreamFence getFence() {
+    return fence;
   }
 
   ListingBarrier getListingBarrier() {
@@ -218,6 +225,16 @@ final class VenueSession implements StateStore.Listener {
       return;
     }
 
+    if (options.continuesUnknownSession(state)) {
+      // The connections of another credential may have refused any request before this Logon.
+      loadedState =
+          loadedState.withSequences(
+              loadedState.nextOutboundSequence(),
+              new Refusals(options.logonSequence() - 1, Refusals.NO_MARKER));
+      if (options.reportStart() == SessionOptions.ReportStart.RESUME) {
+        options = options.withReportStart(SessionOptions.ReportStart.OLDEST);
+      }
+    }
     if (options.nextExpectedSequence() > 0) {
       loadedState = loadedState.rewindTo(options.nextExpectedSequence());
     }
@@ -241,7 +258,7 @@ final class VenueSession implements StateStore.Listener {
       deferredState = state;
       requests.enableCancelOnDisconnect(cancelOnDisconnect);
     } else {
-      listener.onSave(this, state);
+      fence.completeTakeover(() -> listener.onSave(this, state));
     }
   }
 
@@ -275,6 +292,7 @@ final class VenueSession implements StateStore.Listener {
     store.saveState(
         new SessionState(
             loadedState.nextInboundSequence(),
+            loadedState.firstUnreadSequence(),
             loadedState.resolveInboundDay(connectionDay),
             options.chooseOutboundSequence(loadedState) + SessionState.RESERVED_SEQUENCES,
             loadedState.highestFillEpoch(),
@@ -350,7 +368,7 @@ final class VenueSession implements StateStore.Listener {
                 getRelay().getRelayedSequences(),
                 options.reportStart() == SessionOptions.ReportStart.OLDEST);
       }
-      saveInitialState(resumes);
+      fence.prepareTakeover(() -> saveInitialState(resumes));
     }
 
     @Override

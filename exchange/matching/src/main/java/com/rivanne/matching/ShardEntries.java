@@ -46,6 +46,7 @@ import java.util.List;
  *       | 21 creditCount of cluster version 5
  *       | 22 venueState
  *       | 23 creditCount
+ *       | 24 streamId:i64
  * </pre>
  *
  * <p>The first byte is both type and version: a changed layout takes a new value.
@@ -89,7 +90,8 @@ public final class ShardEntries {
     BUST,
     LEGACY_CREDIT_COUNT,
     VENUE_STATE,
-    CREDIT_COUNT
+    CREDIT_COUNT,
+    CLOSE_STREAM
   }
 
   private ShardEntries() {}
@@ -187,6 +189,13 @@ public final class ShardEntries {
   public static byte[] encodeSwapCheckpoint(CheckpointRequest request) {
     ByteWriter entry = beginEntry(Type.SWAP_CHECKPOINT, 0);
     request.writeTo(entry);
+    return entry.toByteArray();
+  }
+
+  /** Encodes the entry after which no request of the stream executes. Needs cluster version 6. */
+  public static byte[] encodeCloseStream(long streamId) {
+    ByteWriter entry = beginEntry(Type.CLOSE_STREAM, 0);
+    entry.writeLong(streamId);
     return entry.toByteArray();
   }
 

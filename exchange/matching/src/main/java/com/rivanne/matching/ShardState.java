@@ -168,6 +168,10 @@ public final class ShardState {
     return shard.referenceRejections;
   }
 
+  public boolean isStreamClosed(long streamId) {
+    return shard.streams.isClosed(streamId);
+  }
+
   public UnlistedInstruments getUnlistedInstruments() {
     return unlistedInstruments;
   }
@@ -224,10 +228,7 @@ public final class ShardState {
       case RESET_TIME -> shard.clock.resetTime(entry.readVarLong());
       case RESET_UNUSED_TIME ->
           shard.clock.resetUnusedTime(entry.readVarLong(), entry.readVarLong(), entry.readVarInt());
-      case SET_OPEN_SHIFT -> {
-        entry.readVarInt();
-        entry.skipBytes(Long.BYTES);
-      }
+      case SET_OPEN_SHIFT -> skipOpenShift(entry);
       case SET_GRACE_PERIODS ->
           ListCodec.readList(entry, GracePeriod::readFrom)
               .forEach(shard.commands.getSessions()::updateSession);
@@ -244,6 +245,7 @@ public final class ShardState {
       }
       case SKIP_SEQUENCES -> shard.history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> shard.checkpoints.applySwap(CheckpointRequest.readFrom(entry));
+      case CLOSE_STREAM -> shard.streams.closeStream(entry.readLong());
       case REJECTION -> unlistedInstruments.applyRejection(ReferenceRejection.readFrom(entry));
       case SEAL_EPOCH -> {
         if (!applySeal(entry)) {
@@ -314,6 +316,11 @@ public final class ShardState {
 
   private void applyLegacyCreditCount(ByteReader entry) {
     shard.digest.addTotal(getCredit().applyLegacyCount(entry, shard.days.getOpenDay()));
+  }
+
+  private static void skipOpenShift(ByteReader entry) {
+    entry.readVarInt();
+    entry.skipBytes(Long.BYTES);
   }
 
   private void raiseVersionWithKey(ByteReader entry, TransactTimes transactTimes) {

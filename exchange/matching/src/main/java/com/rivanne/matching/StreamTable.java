@@ -26,6 +26,7 @@ final class StreamTable {
   private static final int STATE = 1;
   private static final int SLOT_WORDS = 2;
   private static final long IDLE_FLAG = Long.MIN_VALUE;
+  private static final long CLOSED_SEQUENCE = Long.MAX_VALUE;
   private static final int NO_SLOT = -1;
 
   private final long hashSeed;
@@ -82,11 +83,24 @@ final class StreamTable {
   void advanceStream(RequestRecord record) {
     if (selectedSlot != NO_SLOT) {
       words[selectedSlot * SLOT_WORDS + STATE] = record.getSequence();
-    } else if (streamCount < maxStreams.getAsInt()) {
-      addStream(record.getStreamId(), record.getSequence());
     } else {
-      replaceIdleStream(record.getStreamId(), record.getSequence());
+      insertStream(record.getStreamId(), record.getSequence());
     }
+  }
+
+  /** Makes every later request of the stream out of order. */
+  void closeStream(long streamId) {
+    int slot = findSlot(streamId);
+    if (slot == NO_SLOT) {
+      insertStream(streamId, CLOSED_SEQUENCE);
+    } else {
+      words[slot * SLOT_WORDS + STATE] = CLOSED_SEQUENCE;
+    }
+  }
+
+  boolean isClosed(long streamId) {
+    int slot = findSlot(streamId);
+    return slot != NO_SLOT && (words[slot * SLOT_WORDS + STATE] & ~IDLE_FLAG) == CLOSED_SEQUENCE;
   }
 
   /** Returns an encoder of the current state that any thread may run. */
@@ -137,6 +151,14 @@ final class StreamTable {
     setSlot(slot, words[targetOffset + STREAM_ID], words[targetOffset + STATE]);
     setSlot(targetSlot, streamId, state);
     return targetSlot;
+  }
+
+  private void insertStream(long streamId, long state) {
+    if (streamCount < maxStreams.getAsInt()) {
+      addStream(streamId, state);
+    } else {
+      replaceIdleStream(streamId, state);
+    }
   }
 
   private void addStream(long streamId, long state) {

@@ -125,7 +125,7 @@ class FixSessionTest extends FixScenario {
 
     initiator.dropInput();
     submitSell("s1", "10", 5);
-    expectMessages(initiator, () -> initiator.dropConnection(true), "150=F|14=5|97=");
+    expectMessages(initiator, () -> initiator.dropConnection(true), "150=F|14=5|97=Y");
 
     cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::restartProcess);
     runFor(3);
@@ -198,7 +198,7 @@ class FixSessionTest extends FixScenario {
     buyer.dropInput();
     submitSell("s2", "10", 15);
 
-    expectMessages(buyer, () -> buyer.dropConnection(true), "150=F|32=15|14=25|151=25|97=");
+    expectMessages(buyer, () -> buyer.dropConnection(true), "150=F|32=15|14=25|151=25|97=Y");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
@@ -46,6 +47,34 @@ class FixShardOutageTest extends FixScenario {
         .forEach(SimulatedNode::restartProcess);
     waitUntil(buyer.session::isLoggedOn);
     assertTradesOn(1 - STATE_SHARD, buyer);
+  }
+
+  @Test
+  void shouldFenceEarlierConnectionOnShardThatWasDownAtTheTakeover() {
+    String order = "35=D|11=late|54=1|40=2|44=10|38=10|55=SIM" + (1 - STATE_SHARD);
+    List<SimulatedNode> gateways = cluster.getNodes(Role.GATEWAY);
+    var first = new ScriptedInitiator(run, "ENGINE", 1);
+    first.logOn(gateways.getFirst());
+    gateways.getFirst().getHost().pauseProcess();
+    first.sendMessage(order);
+    stopShard(1 - STATE_SHARD);
+    runFor(5);
+    var second = new ScriptedInitiator(run, "ENGINE", 1);
+    assertMessages(second.logOn(gateways.getLast()), "35=A");
+    assertMessages(
+        second.exchangeMessage("35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + STATE_SHARD), "150=0");
+    second.disconnect();
+    cluster.getNodes().stream()
+        .filter(node -> !node.isRunning())
+        .forEach(SimulatedNode::restartProcess);
+    runFor(5);
+    assertMessages(second.logOn(gateways.getLast()), "35=A");
+
+    gateways.getFirst().getHost().resumeProcess();
+    runFor(10);
+
+    assertMessages(
+        second.exchangeMessage("35=H|11=late|54=1|55=SIM" + (1 - STATE_SHARD)), "58=unknown_order");
   }
 
   @Test

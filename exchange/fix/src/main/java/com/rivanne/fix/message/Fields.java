@@ -46,6 +46,15 @@ public final class Fields {
     return value;
   }
 
+  /** Returns the field's value, or 0 if it is absent or not a positive number. */
+  public static int findPositiveInt(FieldMap message, int tag) {
+    try {
+      return getPositiveInt(message, tag, Integer.MAX_VALUE);
+    } catch (InvalidFieldException _) {
+      return 0;
+    }
+  }
+
   /** Returns the constant whose name, in any letter case, is the field's value. */
   public static <E extends Enum<E>> E getConstant(FieldMap message, int tag, E defaultValue)
       throws InvalidFieldException {

@@ -11,6 +11,7 @@ import com.rivanne.fix.reports.FoundOrder;
 import com.rivanne.fix.reports.OrderCache;
 import com.rivanne.fix.reports.ReportRelay;
 import com.rivanne.fix.reports.TrackedOrder;
+import com.rivanne.fix.session.StreamFence;
 import com.rivanne.fix.venue.FairPermits;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.Reason;
@@ -18,8 +19,10 @@ import com.rivanne.protocol.ReferenceData;
 import com.rivanne.protocol.Side;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.transport.EventLoop;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +57,7 @@ final class MassStatus {
   private final AnswerSequencer sequencer;
   private final OrderLookup lookup;
   private final ReportRelay relay;
+  private final StreamFence fence;
   private @Nullable Job job;
 
   MassStatus(
@@ -65,6 +69,7 @@ final class MassStatus {
     loop = context.loop();
     client = context.client();
     relay = context.relay();
+    fence = context.submitter().getFence();
     this.token = token;
     longListPermits = context.venue().limits().getLongListPermits();
     this.answers = answers;
@@ -131,16 +136,33 @@ final class MassStatus {
           scope.instrumentId() == Query.ANY_INSTRUMENT
               ? IntStream.range(0, referenceData.getShardCount())
               : IntStream.of(referenceData.getShard(scope.instrumentId()));
-      shards.forEach(shard -> barriers.add(sequencer.reserveAnswer(shard)));
-      for (ShardQueues.Entry barrier : List.copyOf(barriers)) {
-        sequencer.sendInOrder(
-            barrier,
-            () -> {
-              if (barriers.remove(barrier) && barriers.isEmpty()) {
-                listOrders(GUARANTEED_ORDERS);
-              }
-            });
+      Map<Integer, ShardQueues.Entry> barriersByShard = new LinkedHashMap<>();
+      shards.forEach(shard -> barriersByShard.put(shard, sequencer.reserveAnswer(shard)));
+      barriers.addAll(barriersByShard.values());
+      barriersByShard.forEach(
+          (shard, barrier) -> fence.runAfterFence(shard, reason -> passBarrier(barrier, reason)));
+    }
+
+    private void passBarrier(ShardQueues.Entry barrier, Reason fenceReason) {
+      if (finished) {
+        return;
       }
+      if (fenceReason != Reason.NONE) {
+        refuseRequest(fenceReason);
+        return;
+      }
+      sequencer.sendInOrder(
+          barrier,
+          () -> {
+            if (barriers.remove(barrier) && barriers.isEmpty()) {
+              listOrders(GUARANTEED_ORDERS);
+            }
+          });
+    }
+
+    private void refuseRequest(Reason reason) {
+      finishRequest(Answers.createBusinessRefusal(request, reason));
+      barriers.forEach(sequencer::releaseAnswer);
     }
 
     void continueJob() {
@@ -151,10 +173,7 @@ final class MassStatus {
       } else if (!awaitsPermit && barriers.isEmpty()) {
         startStatuses();
       } else if (loop.getTimeNs() - startedAtNs >= START_TIMEOUT_NS) {
-        finishRequest(
-            Answers.createBusinessRefusal(
-                request, awaitsPermit ? Reason.GATEWAY_QUEUE_FULL : Reason.NO_LEADER));
-        barriers.forEach(sequencer::releaseAnswer);
+        refuseRequest(awaitsPermit ? Reason.GATEWAY_QUEUE_FULL : Reason.NO_LEADER);
       }
     }
 

@@ -72,7 +72,7 @@ public final class OrderEntry {
     ReportRelay relay = context.relay();
     failedRequests = new FailedRequests(client, loadedState.failedReplaces());
     int shardCount = client.getLogon().referenceData().getShardCount();
-    lookup = new OrderLookup(client, failedRequests);
+    lookup = new OrderLookup(client, context.submitter().getFence(), failedRequests);
     sequencer = new AnswerSequencer(relay, shardCount);
     answers = new DirectAnswers(delivery, refusals, relay, sequencer, lookup, failedRequests);
     massStatus = new MassStatus(context, token, answers, sequencer, lookup);

@@ -4,6 +4,7 @@ import com.rivanne.client.ClientSession;
 import com.rivanne.fix.message.RequestKey;
 import com.rivanne.fix.reports.FoundOrder;
 import com.rivanne.fix.reports.TrackedOrder;
+import com.rivanne.fix.session.StreamFence;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderStatus;
@@ -39,10 +40,12 @@ final class OrderLookup {
   }
 
   private final ClientSession client;
+  private final StreamFence fence;
   private final FailedRequests failedRequests;
 
-  OrderLookup(ClientSession client, FailedRequests failedRequests) {
+  OrderLookup(ClientSession client, StreamFence fence, FailedRequests failedRequests) {
     this.client = client;
+    this.fence = fence;
     this.failedRequests = failedRequests;
   }
 
@@ -161,6 +164,19 @@ final class OrderLookup {
    * Replaces an order that is later than the day of {@code reference} with its namesake of then.
    */
   private void submitQuery(OrderReference reference, Query query, Consumer<QueryResult> callback) {
+    fence.runAfterFence(
+        reference.shard(),
+        reason -> {
+          if (reason == Reason.NONE) {
+            submitFencedQuery(reference, query, callback);
+          } else {
+            callback.accept(new QueryResult(0, reason, List.of()));
+          }
+        });
+  }
+
+  private void submitFencedQuery(
+      OrderReference reference, Query query, Consumer<QueryResult> callback) {
     client.submitQuery(
         query,
         result -> {

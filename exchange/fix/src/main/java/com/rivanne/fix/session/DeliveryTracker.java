@@ -97,20 +97,23 @@ public final class DeliveryTracker {
   /**
    * Confirms those reports of the previous connection for which no resend was requested.
    *
-   * @param refusalCount how many MsgSeqNums the initiator may have skipped by counting the Logouts
-   *     of refused Logons
+   * @param unreadCount how many session messages of the initiator may be lost. One can be a Logon
+   *     whose counted refusal took the last report's number. Two can be the Reject of any report's
+   *     SendingTime, and the Logout that must follow it.
    */
-  public void skipReceivedReports(int refusalCount) {
+  public void skipReceivedReports(int unreadCount) {
+    if (unreadCount > 1) {
+      discardPreviousReports();
+    }
     if (previousReports == null) {
       relay.skipReports(null);
       return;
     }
     List<SentReport> received =
-        selectReportsBefore(previousReports, firstMissedSequence - refusalCount);
+        selectReportsBefore(previousReports, firstMissedSequence - unreadCount);
     relay.skipReports(received);
-    // The initiator may have an earlier copy of a repeat that it has missed.
-    if (received.size() < selectReportsBefore(previousReports, firstMissedSequence).size()
-        || previousReports.stream().skip(received.size()).anyMatch(SentReport::repeated)) {
+    // An engine that has failed while it processed a report asks for that one too.
+    if (received.size() < previousReports.size()) {
       relay.skipReports(null);
     }
     if (!received.isEmpty()) {
@@ -213,8 +216,7 @@ public final class DeliveryTracker {
     int firstSequence = range.firstSequence();
     firstMissedSequence = Math.min(firstMissedSequence, firstSequence);
     if (firstSequence < confirmedPoints.getMessageSequence()) {
-      confirmedPoints = confirmedPoints.rewindTo(firstSequence);
-      unlistedMessageSequence = reportsEndSequence - 1;
+      withdrawDelivery(firstSequence);
     }
     if (messages.hasEvictedFrom(Math.max(firstSequence, confirmedMessageSequence))) {
       return ResendAction.LOG_OUT;
@@ -222,12 +224,34 @@ public final class DeliveryTracker {
     if (!wouldHideReports(range)) {
       return ResendAction.RESEND;
     }
+    rewindReports();
+    return ResendAction.SAVE_AND_RESEND;
+  }
+
+  /** Makes the next connection repeat the reports from {@code sequence} on, if this one ends. */
+  public void withdrawDelivery(int sequence) {
+    confirmedPoints = confirmedPoints.rewindTo(sequence);
+    unlistedMessageSequence = reportsEndSequence - 1;
+  }
+
+  /**
+   * Sends the unconfirmed reports again if {@code sequence} is one. An initiator that rejects a
+   * flagged report has received it, and would reject every further copy.
+   */
+  public void repeatRejectedReport(int sequence) {
+    if (unconfirmedReports.stream()
+        .anyMatch(report -> report.messageSequence() == sequence && !report.repeated())) {
+      rewindReports();
+      sendProbe();
+    }
+  }
+
+  private void rewindReports() {
     relay.rewindStream(confirmedPoints.getReportSequences());
     previousReports = null;
     unconfirmedReports.clear();
     unlistedMessageSequence = NO_REPORT;
     markRelayStart();
-    return ResendAction.SAVE_AND_RESEND;
   }
 
   /** Returns the MsgSeqNum of the oldest request whose direct answer may not have arrived. */

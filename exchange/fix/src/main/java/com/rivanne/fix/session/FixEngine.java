@@ -148,6 +148,10 @@ public final class FixEngine {
         | IOException e) {
       logOut("invalid message: " + e.getMessage());
     }
+    // QuickFIX/J would wait for an answer, and reject it for the same cause as this message.
+    if (session.isLogoutSent() && session.hasResponder()) {
+      runUnchecked(() -> session.disconnect("sent a Logout", false));
+    }
   }
 
   /** As {@link #processMessage}, but ignores its MsgSeqNum, and expects the same one afterwards. */

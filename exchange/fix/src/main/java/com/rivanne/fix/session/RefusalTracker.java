@@ -79,6 +79,11 @@ public final class RefusalTracker {
     lastRefusedSequence = Math.max(lastRefusedSequence, sequence);
   }
 
+  /** Notes that a connection without a stored state may have refused any earlier request. */
+  public void recordUnknownAnswers() {
+    recordSessionReject(logonSequence - 1);
+  }
+
   /** Returns the part of a state that is about to be saved, the last one if {@code closed}. */
   public Refusals captureRefusals(boolean closed) {
     int lastSequence = Math.max(lastRefusedSequence, findLastEarlierRefusal());

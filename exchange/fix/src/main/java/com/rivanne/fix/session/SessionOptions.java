@@ -139,6 +139,29 @@ public record SessionOptions(
   }
 
   /**
+   * Returns whether the initiator may have received messages although nothing is stored, as after
+   * it has changed its credential.
+   */
+  public boolean continuesUnknownSession(SessionState state) {
+    return state.resumePoints().getReportSequences().length == 0
+        && !resetsSequences()
+        && nextExpectedSequence != 1;
+  }
+
+  public SessionOptions withReportStart(ReportStart value) {
+    return new SessionOptions(
+        name,
+        dropCopy,
+        firm,
+        logonSequence,
+        nextExpectedSequence,
+        heartbeatSeconds,
+        value,
+        selfTradePrevention,
+        cancelOnDisconnect);
+  }
+
+  /**
    * Returns why this Logon cannot choose its firms, or null if it can. The report positions and the
    * unconfirmed requests of {@code state} are those of the last Logon's firms.
    */

@@ -21,11 +21,12 @@ import org.jspecify.annotations.Nullable;
  * each refused Logon has also used one of the initiator's own numbers. So the gateway raises the
  * {@code MsgSeqNum} of its next Logon by as many numbers as the initiator has used beyond the
  * stored one. If the Logon has {@code NextExpectedMsgSeqNum}, it raises it only up to that value.
- * The counted numbers may be those of missed reports. So for each number before its Logon that the
- * initiator does not resend as an application message, one more unconfirmed report is sent again,
- * with {@code PossResend}.
+ * The counted numbers may be those of missed reports. So for each unread number before its Logon
+ * that the initiator does not resend as an application message, one more unconfirmed report is sent
+ * again, with {@code PossResend}.
  *
  * @param nextInboundSequence the initiator has received the answer to every message before it
+ * @param firstUnreadSequence the last connection has processed every inbound MsgSeqNum before it
  * @param inboundDay no later message arrived before this trading day; 0 if none has arrived
  * @param nextOutboundSequence above every MsgSeqNum that was sent, or will be before the next save
  * @param historyId the history to which the positions belong
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SessionState(
     int nextInboundSequence,
+    int firstUnreadSequence,
     int inboundDay,
     int nextOutboundSequence,
     long highestFillEpoch,
@@ -56,6 +58,7 @@ public record SessionState(
   public static final int UNKNOWN_FIRM = -1;
   public static final SessionState INITIAL =
       new SessionState(
+          1,
           1,
           0,
           1,
@@ -77,6 +80,7 @@ public record SessionState(
     int version =
         FormatVersions.readVersion(reader, OLDEST_FORMAT_VERSION, FORMAT_VERSION, "session state");
     int nextInboundSequence = reader.readVarInt();
+    int firstUnreadSequence = version >= 7 ? reader.readVarInt() : nextInboundSequence;
     int inboundDay = reader.readVarInt();
     int nextOutboundSequence = reader.readVarInt();
     long highestFillEpoch = reader.readVarLong();
@@ -112,6 +116,7 @@ public record SessionState(
     }
     return new SessionState(
         nextInboundSequence,
+        firstUnreadSequence,
         inboundDay,
         nextOutboundSequence,
         highestFillEpoch,
@@ -135,6 +140,7 @@ public record SessionState(
   public void writeTo(ByteWriter writer) {
     writer.writeByte(FORMAT_VERSION);
     writer.writeVarInt(nextInboundSequence);
+    writer.writeVarInt(firstUnreadSequence);
     writer.writeVarInt(inboundDay);
     writer.writeVarInt(nextOutboundSequence);
     writer.writeVarLong(highestFillEpoch);
@@ -164,6 +170,7 @@ public record SessionState(
   /** A credential can write its own checkpoints, so a stored state is untrusted input. */
   void validateFields(int shardCount) {
     checkField(nextInboundSequence > 0, "nextInboundSequence");
+    checkField(firstUnreadSequence >= nextInboundSequence, "firstUnreadSequence");
     checkField(nextOutboundSequence > 0, "nextOutboundSequence");
     checkField(inboundDay >= 0 && inboundDay <= Limits.MAX_TRADING_DAY, "inboundDay");
     checkField(highestFillEpoch >= 0, "highestFillEpoch");
@@ -201,6 +208,7 @@ public record SessionState(
   public SessionState withSequencesReset() {
     boolean allConfirmed = unconfirmedReports != null && unconfirmedReports.isEmpty();
     return new SessionState(
+        1,
         1,
         0,
         1,
@@ -267,6 +275,7 @@ public record SessionState(
       @Nullable List<SentReport> reports) {
     return new SessionState(
         nextInboundSequence,
+        firstUnreadSequence,
         inboundDay,
         outboundSequence,
         highestFillEpoch,

@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  * Keeps a {@link SessionState} in a checkpoint of the cluster. Each save is a compare-and-set, so
  * the connection that logged on last owns the session, and an earlier one fails its next save. One
  * operation is in flight at a time, and is repeated until it is answered. Owned by the event loop.
+ *
+ * <pre>
+ * value = nonce:i64 [0 streamFence] sessionState
+ * </pre>
  */
 public final class StateStore {
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  // No format version of a SessionState, which follows the nonce in a value of release 0.4.0.
+  private static final int FENCE_MARKER = 0;
 
   public interface Listener {
     void onLoad(SessionState state);
@@ -32,6 +38,7 @@ public final class StateStore {
 
   private final EventLoop loop;
   private final String name;
+  private final StreamFence fence;
   private final Listener listener;
   private ClientSession client;
   private long version = SwapCheckpoint.READ_ONLY;
@@ -40,10 +47,12 @@ public final class StateStore {
   private @Nullable SessionState savingState;
   private @Nullable SessionState queuedState;
 
-  public StateStore(EventLoop loop, ClientSession client, String name, Listener listener) {
+  public StateStore(
+      EventLoop loop, ClientSession client, String name, StreamFence fence, Listener listener) {
     this.loop = loop;
     this.client = client;
     this.name = name;
+    this.fence = fence;
     this.listener = listener;
   }
 
@@ -71,6 +80,8 @@ public final class StateStore {
     ByteWriter value = new ByteWriter();
     // A nonce, by which the answer to a repeated operation shows whether the first one succeeded.
     value.writeLong(loop.getRandom().nextLong());
+    value.writeByte(FENCE_MARKER);
+    fence.writeTo(value);
     state.writeTo(value);
     SessionState shorterState =
         value.getLength() > SwapCheckpoint.MAX_VALUE_BYTES ? state.shrinkState() : null;
@@ -121,6 +132,11 @@ public final class StateStore {
       if (value.length > 0) {
         ByteReader reader = new ByteReader(value);
         reader.skipBytes(Long.BYTES);
+        if (reader.readByte() == FENCE_MARKER) {
+          fence.readFrom(reader);
+        } else {
+          reader.setPosition(Long.BYTES);
+        }
         state = SessionState.readFrom(reader);
         state.validateFields(client.getLogon().referenceData().getShardCount());
       }

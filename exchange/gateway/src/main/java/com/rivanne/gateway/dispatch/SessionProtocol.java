@@ -29,13 +29,16 @@ import com.rivanne.protocol.wire.Presence;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
 import com.rivanne.protocol.wire.SessionError;
+import com.rivanne.protocol.wire.StreamClosures;
 import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.protocol.wire.SubscribeMarketData;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +121,7 @@ public final class SessionProtocol {
     private boolean readOnly;
     private int earlyHeartbeatCount;
     private String credentialName = "";
+    private final Set<Long> closedStreamIds = new HashSet<>();
     private final BitSet marketDataShards = new BitSet(0);
 
     SessionHandler(Session session) {
@@ -439,7 +443,9 @@ public final class SessionProtocol {
         hasReadPositions = true;
         session.pinToLoop();
       }
-      if (hasUnlistedInstrument(query) || isUnlistedFirm(query.firm())) {
+      if (StreamClosures.isClosure(query)) {
+        closeStream(query);
+      } else if (hasUnlistedInstrument(query) || isUnlistedFirm(query.firm())) {
         confirmListing(
             reason -> {
               if (reason == Reason.NONE) {
@@ -450,6 +456,20 @@ public final class SessionProtocol {
             });
       } else {
         routeQuery(query);
+      }
+    }
+
+    /** Each closed stream takes a slot of a shard's table, which all credentials share. */
+    private void closeStream(Query closure) {
+      long streamId =
+          session.getUsage().getCredential().deriveStreamId(StreamClosures.getStreamId(closure));
+      if (closedStreamIds.size() < StreamClosures.MAX_STREAMS) {
+        closedStreamIds.add(streamId);
+      }
+      if (readOnly || !closedStreamIds.contains(streamId)) {
+        refuseQuery(closure, readOnly ? Reason.NONE : Reason.RATE_LIMITED);
+      } else {
+        routeQuery(StreamClosures.replaceStreamId(closure, streamId));
       }
     }
 

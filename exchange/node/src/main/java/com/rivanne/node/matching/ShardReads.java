@@ -8,6 +8,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.wire.StreamClosures;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
 import java.util.List;
@@ -29,7 +30,7 @@ final class ShardReads {
     this.connectionLoop = connectionLoop;
     this.replica = replica;
     this.state = state;
-    rejections = new RejectionProposer(replica, state.getUnlistedInstruments());
+    rejections = new RejectionProposer(replica, state);
   }
 
   static void refuseQuery(Connection connection, QueryRequest request, Reason reason) {
@@ -83,7 +84,7 @@ final class ShardReads {
 
   private void runQuery(Connection connection, QueryRequest request) {
     ReferenceRejection rejection = request.query().rejection();
-    if (rejection != null) {
+    if (rejection != null || StreamClosures.isClosure(request.query())) {
       Consumer<Reason> sender =
           reason -> {
             pendingQueryCount--;
@@ -91,6 +92,8 @@ final class ShardReads {
           };
       if (stopped) {
         sender.accept(Reason.NO_LEADER);
+      } else if (rejection == null) {
+        rejections.closeStream(StreamClosures.getStreamId(request.query()), sender);
       } else {
         rejections.decideRejection(rejection, sender);
       }
