@@ -4,6 +4,7 @@
 - [`backup` failed while a whole shard moved](backup-during-a-move.md)
 - [A backup could destroy the previous one and exit with 0](backup-verification.md)
 - [Backups blocked each other, and waited forever on a full disk](concurrent-backups.md)
+- [A data directory of another restore joined the cluster](data-directory-of-another-restore.md)
 - [`recover` timed out on a survivor that saved space](dry-run-behind-a-postponed-download.md)
 - [Shards ignored every cut after a stopped recovery of the ledger](fence-of-a-stopped-recovery.md)
 - [Restores 6 days apart shared IDs after further recoveries](further-recoveries-of-a-restore.md)

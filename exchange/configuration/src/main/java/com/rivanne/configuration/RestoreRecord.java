@@ -24,9 +24,11 @@ import java.util.stream.Collectors;
  *
  * @param nodeNames the matching and ledger nodes that were restored in this directory
  * @param members each admitted node's directory ID; empty unless the first ledger node is here
+ * @param marksData whether every data directory has the marker of {@link RestoreGuard}, which
+ *     restores before release 0.5.0 did not write
  */
 public record RestoreRecord(
-    long restoreId, long backupId, List<String> nodeNames, Map<String, Long> members) {
+    long restoreId, long backupId, List<String> nodeNames, Map<String, Long> members, boolean marksData) {
   private static final int VERSION = 1;
 
   /** Creates the record of a new directory, in which {@code nodes} are restored. */
@@ -36,8 +38,8 @@ public record RestoreRecord(
     List<String> names =
         nodes.stream().filter(node -> node.role() != Role.GATEWAY).map(NodeConfig::name).toList();
     return nodes.contains(getCoordinator(config))
-        ? new RestoreRecord(directoryId, backupId, names, Map.of()).withMembers(names, directoryId)
-        : new RestoreRecord(-directoryId, backupId, names, Map.of());
+        ? new RestoreRecord(directoryId, backupId, names, Map.of(), true).withMembers(names, directoryId)
+        : new RestoreRecord(-directoryId, backupId, names, Map.of(), true);
   }
 
   /** Returns the node that admits directories to a restore. */
@@ -59,7 +61,7 @@ public record RestoreRecord(
       return Optional.empty();
     }
     TomlTable root = TomlTable.readFile(directory.getRestoreFile(), VERSION);
-    root.allowKeys("version", "restore_id", "backup_id", "nodes", "members");
+    root.allowKeys("version", "restore_id", "backup_id", "nodes", "members", "marks_data");
     Map<String, Long> members = new TreeMap<>();
     for (TomlTable member : root.getTables("members")) {
       members.put(
@@ -71,7 +73,8 @@ public record RestoreRecord(
             root.parseString("restore_id", HexFormat::fromHexDigitsToLong),
             root.parseString("backup_id", HexFormat::fromHexDigitsToLong),
             root.getStrings("nodes"),
-            members));
+            members,
+            root.hasKey("marks_data") && root.getBoolean("marks_data")));
   }
 
   public void writeFile(ClusterDirectory directory) throws IOException {
@@ -82,6 +85,7 @@ public record RestoreRecord(
         version = %s
         restore_id = "%016x"
         backup_id = "%016x"
+        marks_data = %s
         nodes = [%s]
         members = [
         %s]
@@ -90,6 +94,7 @@ public record RestoreRecord(
                 VERSION,
                 restoreId,
                 backupId,
+                marksData,
                 nodeNames.stream().map(name -> '"' + name + '"').collect(Collectors.joining(", ")),
                 members.entrySet().stream()
                     .map(
@@ -101,11 +106,11 @@ public record RestoreRecord(
 
   /** Returns the record of a directory that runs no node, which any number of copies may have. */
   public RestoreRecord withoutNodes() {
-    return new RestoreRecord(restoreId, backupId, List.of(), Map.of());
+    return new RestoreRecord(restoreId, backupId, List.of(), Map.of(), marksData);
   }
 
   public RestoreRecord withRestoreId(long id) {
-    return new RestoreRecord(id, backupId, nodeNames, members);
+    return new RestoreRecord(id, backupId, nodeNames, members, marksData);
   }
 
   /** Throws {@link InputException} if one of {@code names} is a member with another directory. */
@@ -118,6 +123,6 @@ public record RestoreRecord(
                 + " has already joined its restore from another directory; restore all machines again, or start the node from a copy of a running node's cluster directory without nodes/");
       }
     }
-    return new RestoreRecord(restoreId, backupId, nodeNames, extended);
+    return new RestoreRecord(restoreId, backupId, nodeNames, extended, marksData);
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.server;
 
+import com.rivanne.configuration.RestoreGuard;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -324,6 +325,7 @@ public final class NodeServer {
     CertificateService.startListening(host, directory, nodeName);
     BooleanSupplier isCaughtUp = () -> true;
     if (gateway == null) {
+      RestoreGuard.checkDataDirectory(directory, nodeName);
       // A restored cluster has the original's ID, and may run on the same machine.
       String recordName =
           "%s-%x-%d".formatted(deployment.config().clusterId(), resolver.getRestoreId(), node.id());

@@ -1,5 +1,6 @@
 package com.rivanne.systemtests;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.archive.DivergedArchives;
@@ -62,6 +63,33 @@ class RestoreIdentityTest extends UpFixture {
         .stopNodes(List.of("matching-1"));
     first.runInProcess("up matching-1").assertSuccess();
     waitForLogText(first, "different restores");
+  }
+
+  @Test
+  void shouldRefuseTheDataDirectoryOfAnyOtherRestore() throws Exception {
+    Commands first = startMachine("newer", LEDGER_NODES + " " + OTHER_NODES);
+    first.runInProcess("down").assertSuccess();
+    Commands second = restoreMachine("newer", LEDGER_NODES + " " + OTHER_NODES);
+
+    assertDataIsRefused(commands, "matching-1", second);
+    assertDataIsRefused(first, "matching-2", second);
+    assertDataIsRefused(first, "matching-3", commands);
+  }
+
+  /** Then checks that the node starts on an empty directory. */
+  private void assertDataIsRefused(Commands source, String nodeName, Commands target)
+      throws IOException {
+    Path dataDirectory = new ClusterDirectory(target.clusterDirectory()).getDataDirectory(nodeName);
+    Path sourceData = new ClusterDirectory(source.clusterDirectory()).getDataDirectory(nodeName);
+    Files.move(dataDirectory, directory.resolve("replaced-" + nodeName));
+    Files.move(sourceData, dataDirectory);
+
+    assertThat(target.runInProcess("up", nodeName).assertExitCode(1).stderr())
+        .contains(dataDirectory + " holds the data of another restore");
+
+    Files.move(dataDirectory, sourceData);
+    target.runInProcess("up", nodeName).assertSuccess();
+    target.runInProcess("down").assertSuccess();
   }
 
   @Test

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Restores each backup that {@code scripts/write-stored-backup} has stored. */
 class StoredBackupTest extends UpFixture {
-  private static final String VERSION_OF_THIS_RELEASE = "0.4.0";
+  private static final String VERSION_OF_THIS_RELEASE = "0.5.0";
   private static final Set<String> VERSIONS_WITHOUT_ANSWERS = Set.of("0.1.0", "0.2.0", "0.3.0");
 
   static List<Path> listVersions() throws IOException {

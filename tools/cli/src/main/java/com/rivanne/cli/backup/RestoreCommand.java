@@ -1,5 +1,6 @@
 package com.rivanne.cli.backup;
 
+import com.rivanne.configuration.RestoreGuard;
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.ReadTimeoutOption;
@@ -104,6 +105,7 @@ public final class RestoreCommand extends ClusterCommand {
                     node.id(),
                     NodeSettings.DEFAULT,
                     backup::restoreGroup));
+        RestoreGuard.markAsRestored(target.getDataDirectory(node.name()), backup.backupId());
       }
       // The restore's first ledger node admits each node once.
       IncarnationGuard.recordIncarnation(target, node.name(), deployment.getAddresses(node));
