@@ -7,6 +7,7 @@
 - [Peers that restarted together forgot a retired process](forgotten-retirement.md)
 - [A disk from when a shard had one replica elected itself](old-disk-of-a-sole-voter.md)
 - [A learner was promoted while its disk still said damaged](promotion-before-a-durable-repair.md)
+- [A slow sync of a membership ended every term](slow-membership-sync.md)
 - [A sole voter waited for a dead node that never held its shard](sole-voter-awaits-an-unrelated-node.md)
 - [Two processes of one node both completed quorums](two-processes-of-one-node.md)
 - [Two voters and an old disk](two-voters.md)

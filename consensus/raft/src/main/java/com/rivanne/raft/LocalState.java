@@ -1,5 +1,8 @@
 package com.rivanne.raft;
 
+import com.rivanne.raft.Message.HeartbeatResponse;
+import com.rivanne.raft.Message.Heartbeat;
+import org.jspecify.annotations.Nullable;
 import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.Body;
 import com.rivanne.raft.Message.Handshake;
@@ -9,8 +12,8 @@ import java.util.List;
 /**
  * The hard state and the trust of a replica, and the only sender of its messages.
  *
- * <p>Invariant: no message leaves before the term and the membership are durable, and no handshake
- * before the boot vector is.
+ * <p>Invariant: no message leaves before the term is durable, none that depends on the membership
+ * before that is, and no handshake before the boot vector is.
  */
 final class LocalState {
   private static final int MAX_WITHHELD_MESSAGES = 64;
@@ -34,6 +37,8 @@ final class LocalState {
   private long lastWriteNumber;
   // The write of the current term and membership, or 0 once that is durable.
   private long stateWriteNumber;
+  // The durable membership while only a later one is being written; null while the term is.
+  private @Nullable Membership durableMembership;
   // The write that clears the damaged mark, while it is not durable; otherwise 0.
   private long repairWriteNumber;
 
@@ -77,6 +82,9 @@ final class LocalState {
   }
 
   void setMembership(Membership newMembership) {
+    if (stateWriteNumber == 0) {
+      durableMembership = membership;
+    }
     membership = newMembership;
     peerIds = membership.getPeerIds(config.localId());
     stateWriteNumber = writeHardState();
@@ -118,6 +126,7 @@ final class LocalState {
   }
 
   void persistTerm() {
+    durableMembership = null;
     stateWriteNumber = writeHardState();
   }
 
@@ -147,7 +156,7 @@ final class LocalState {
   void createGroup() {
     mayCreateGroup = false;
     trust = Trust.SUSPECT;
-    stateWriteNumber = writeHardState();
+    persistTerm();
     repairWriteNumber = stateWriteNumber;
   }
 
@@ -180,12 +189,35 @@ final class LocalState {
   }
 
   void sendMessage(int receiverId, Body body) {
-    Message message = new Message(boots.getLocalBootId(), boots.getBootId(receiverId), term, body);
+    Message message = createMessage(receiverId, body);
     if (stateWriteNumber == 0) {
       output.send(receiverId, message);
-    } else if (withheldMessages.size() < MAX_WITHHELD_MESSAGES) {
+      return;
+    }
+    if (withheldMessages.size() < MAX_WITHHELD_MESSAGES) {
       withheldMessages.add(new WithheldMessage(receiverId, message.copy()));
     }
+    if (durableMembership != null) {
+      sendKeepalive(receiverId, body, durableMembership);
+    }
+  }
+
+  /**
+   * Stands in for a withheld heartbeat or its response, and confirms nothing. A slow sync of a
+   * membership would otherwise end the term, and each new leader restates the membership.
+   */
+  private void sendKeepalive(int receiverId, Body withheld, Membership durable) {
+    if (withheld instanceof Heartbeat heartbeat && durable.isMember(receiverId)) {
+      var body = new Heartbeat(0, heartbeat.lastIndex(), 0, durable, heartbeat.boots());
+      output.send(receiverId, createMessage(receiverId, body));
+    } else if (withheld instanceof HeartbeatResponse response) {
+      var body = new HeartbeatResponse(0, 0, false, response.connectivity(), BootVector.EMPTY);
+      output.send(receiverId, createMessage(receiverId, body));
+    }
+  }
+
+  private Message createMessage(int receiverId, Body body) {
+    return new Message(boots.getLocalBootId(), boots.getBootId(receiverId), term, body);
   }
 
   void broadcastMessage(Body body) {

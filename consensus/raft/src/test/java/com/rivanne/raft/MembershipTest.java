@@ -1,5 +1,6 @@
 package com.rivanne.raft;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -34,6 +35,27 @@ class MembershipTest {
 
     assertThat(group.getReplica(0).getMembership().voterIds()).containsExactly(0, 1, 3);
     assertThat(group.getReplica(0).getMembership().hasReachedTarget()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldReplaceADeadVoterInOneTermBesideASlowDisk(int slowNodeId) {
+    group.getNode(2).crashProcess();
+    long term = group.getReplica(0).getTerm();
+    var placement = new Placement(1, List.of(0, 1, 3));
+    group.getLiveNodes().forEach(node -> node.replica.requestPlacement(placement));
+
+    TestNode slowNode = group.getNode(slowNodeId);
+    slowNode.diskStalled = true;
+    for (int syncCount = 0; syncCount < 10; syncCount++) {
+      group.runTicks(2 * TestGroup.ELECTION_TICKS);
+      slowNode.diskStalled = false;
+      slowNode.syncWrites(Integer.MAX_VALUE);
+      slowNode.diskStalled = true;
+    }
+
+    assertThat(group.getReplica(0).getTerm()).isEqualTo(term);
+    assertThat(group.getReplica(0).getMembership().voterIds()).containsExactly(0, 1, 3);
   }
 
   @Test
