@@ -1,5 +1,6 @@
 # Bugs: topology, credentials, versions and node processes
 
+- [A repeated `add-node` ignored its options](add-node-ignored-options.md)
 - [A topology command removed an appended gateway](appended-gateway-removed.md)
 - [A blocked standard error, and a stopped warm-up](blocked-standard-error.md)
 - [`bundle` wrote the address of a replaced machine](bundle-after-a-missed-replacement.md)
@@ -9,11 +10,13 @@
 - [A stopping node lost its last log line](last-line-at-exit.md)
 - [The layout recorded an instrument that no shard had](layout-with-an-appended-instrument.md)
 - [A leader that could not write `cluster.toml` blocked its shards' moves](leader-with-an-unwritable-revision.md)
+- [A directory never learned of a replacement](missed-replacement-and-revision.md)
 - [Owners, links and mounts](owners-links-and-mounts.md)
 - [A reissued name read another firm's checkpoints](reissued-credential-names.md)
 - [`renew` skipped nodes that another directory had added](renewal-of-added-nodes.md)
 - [A replaced machine restarted as its own successor](replaced-machine-as-its-successor.md)
 - [A revoked token could trade after `revoke`](revocation-fence.md)
+- [The repeat of an interrupted `drain` gave one zone a majority](second-move-of-a-shard.md)
 - [A node's start overlapped a topology change](start-during-a-topology-change.md)
 - [`replace` started a remote successor on the operator's machine](successor-behind-a-proxy.md)
 - [A local file decided which process was a node's successor](successor-confirmed-by-peers.md)

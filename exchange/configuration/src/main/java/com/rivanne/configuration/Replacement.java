@@ -100,17 +100,7 @@ public record Replacement(
           || current.replacementId() != replacementId
           || !current.nodePort().equals(port)) {
         checkAgainst(nodes);
-        var replaced =
-            new NodeAddresses(
-                port,
-                current.clientPort(),
-                moveMetricsPort(nodes),
-                incarnation,
-                replacementId,
-                current.zone(),
-                current.rack());
-        nodes.set(
-            nodeId, zone == null && rack == null ? replaced : replaced.withLabels(zone, rack));
+        replaceAddresses(nodes);
         ClusterFileEdits.writeVerifiedText(
             directory,
             editText(TextFiles.readText(directory.getConfigFile()), nodes),
@@ -118,6 +108,21 @@ public record Replacement(
             "the addresses and incarnation of " + stored.config().getNodeName(nodeId));
       }
     }
+  }
+
+  /** Changes the node's element of {@code nodes}, without any check. */
+  void replaceAddresses(List<NodeAddresses> nodes) {
+    NodeAddresses current = getCurrentAddresses(nodes);
+    var replaced =
+        new NodeAddresses(
+            port,
+            current.clientPort(),
+            moveMetricsPort(nodes),
+            incarnation,
+            replacementId,
+            current.zone(),
+            current.rack());
+    nodes.set(nodeId, zone == null && rack == null ? replaced : replaced.withLabels(zone, rack));
   }
 
   private NodeAddresses getCurrentAddresses(List<NodeAddresses> nodes) {
@@ -165,7 +170,7 @@ public record Replacement(
     return listeners;
   }
 
-  private String editText(String text, List<NodeAddresses> nodes) {
+  String editText(String text, List<NodeAddresses> nodes) {
     // The first section precedes the first node.
     String[] sections = TopologyEditor.NODE_HEADER.split(text, -1);
     if (sections.length != nodes.size() + 1) {

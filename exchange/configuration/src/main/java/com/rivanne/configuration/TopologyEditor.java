@@ -1,5 +1,6 @@
 package com.rivanne.configuration;
 
+import java.util.function.Predicate;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -46,6 +47,49 @@ public final class TopologyEditor {
       }
       DurableFiles.writeFile(directory.getConfigFile(), formatRevision(directory, source));
     }
+  }
+
+  /**
+   * Durably stores the revision of {@code source} if it is later, and the later replacements of the
+   * nodes that pass {@code nodeFilter}. That is one edit, because each change can take an address
+   * that another has vacated.
+   */
+  public static void storeChanges(
+      ClusterDirectory directory, Deployment source, Predicate<NodeConfig> nodeFilter)
+      throws IOException {
+    try (var _ = directory.lockFiles()) {
+      String storedText = TextFiles.readText(directory.getConfigFile());
+      Deployment stored = ClusterFileReader.parseDeployment(storedText, directory);
+      boolean isLater = source.config().revision() > stored.config().revision();
+      Deployment merged = isLater ? mergeTopology(stored, source) : stored;
+      String text = isLater ? editText(storedText, stored, merged) : storedText;
+      List<NodeAddresses> addresses = new ArrayList<>(merged.addresses());
+      for (Replacement replacement : listLaterReplacements(merged, source, nodeFilter)) {
+        replacement.replaceAddresses(addresses);
+        text = replacement.editText(text, addresses);
+      }
+      Deployment edited = ClusterFileReader.parseDeployment(text, directory);
+      if (!listLaterReplacements(edited, source, nodeFilter).isEmpty()) {
+        throw new InputException(
+            "cannot edit the addresses in %s; write each as KEY = VALUE on one line"
+                .formatted(directory.getConfigFile()));
+      }
+      if (!text.equals(storedText)) {
+        DurableFiles.writeFile(directory.getConfigFile(), text);
+      }
+    }
+  }
+
+  /** Returns the replacements that {@code local} lacks, of the nodes that pass the filter. */
+  public static List<Replacement> listLaterReplacements(
+      Deployment local, Deployment source, Predicate<NodeConfig> nodeFilter) {
+    return local.config().nodes().stream()
+        .filter(node -> source.config().findNode(node.id()).isPresent())
+        .filter(
+            node -> source.getAddresses(node).incarnation() > local.getAddresses(node).incarnation())
+        .filter(nodeFilter)
+        .map(node -> Replacement.fromAddresses(node.id(), source.getAddresses(node)))
+        .toList();
   }
 
   /**

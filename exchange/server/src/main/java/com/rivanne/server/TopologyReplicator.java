@@ -1,5 +1,7 @@
 package com.rivanne.server;
 
+import com.rivanne.configuration.security.CertificateFiles;
+import java.util.function.Predicate;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
@@ -358,17 +360,18 @@ public final class TopologyReplicator {
    * directory's.
    */
   private void storeChanges(Deployment source, boolean includesLocalNodes) throws IOException {
-    if (source.config().revision() > readStoredDeployment().config().revision()) {
-      storeTopology(source);
-    }
+    // Without a node's key, this directory cannot start it.
+    Predicate<NodeConfig> nodeFilter =
+        node ->
+            includesLocalNodes
+                || !source.getAddresses(node).isLocal()
+                || !new CertificateFiles(directory).hasKey(node.name());
     Deployment stored = readStoredDeployment();
-    for (NodeConfig node : stored.config().nodes()) {
-      if (source.config().findNode(node.id()).isPresent()
-          && source.getAddresses(node).incarnation() > stored.getAddresses(node).incarnation()
-          && (includesLocalNodes || !source.getAddresses(node).isLocal())) {
-        Replacement.fromAddresses(node.id(), source.getAddresses(node)).applyTo(directory);
-        resolver.reloadIfEdited();
-      }
+    // The many nodes that may share the file need not queue for its lock.
+    if (source.config().revision() > stored.config().revision()
+        || !TopologyEditor.listLaterReplacements(stored, source, nodeFilter).isEmpty()) {
+      TopologyEditor.storeChanges(directory, source, nodeFilter);
+      resolver.reloadIfEdited();
     }
   }
 

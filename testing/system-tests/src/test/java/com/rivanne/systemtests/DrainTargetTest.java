@@ -1,5 +1,12 @@
 package com.rivanne.systemtests;
 
+import com.rivanne.orchestration.TopologyChange;
+import com.rivanne.orchestration.OperatorConnection;
+import java.io.Writer;
+import java.io.PrintWriter;
+import java.io.IOException;
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.configuration.ClusterDirectory;
@@ -30,6 +37,37 @@ class DrainTargetTest extends UpFixture {
     var deployment = ClusterFileReader.readDeployment(cluster);
     assertThat(deployment.config().getGroupIds(deployment.getNode("matching-4").id())).isEmpty();
     assertThat(deployment.config().getGroupIds(deployment.getNode("matching-5").id())).isNotEmpty();
+  }
+
+  @Test
+  void shouldStartNoSecondMoveOfAShardAfterAnInterruptedOne() throws Exception {
+    var cluster = new ClusterDirectory(commands.clusterDirectory());
+    commands.runInProcess("up --firms 10 --shards 1").assertSuccess();
+    commands.runInProcess("add-node matching-4 --zone zone-1").assertSuccess();
+    commands.runInProcess("add-node matching-5 --zone zone-2").assertSuccess();
+    commands.runInProcess("down matching-4").assertSuccess();
+    List<Integer> interruptedIds = listNodeIds(cluster, "matching-4", "matching-2", "matching-3");
+    try (OperatorConnection connection = OperatorConnection.open(cluster)) {
+      new TopologyChange(connection, new PrintWriter(Writer.nullWriter()))
+          .publishRevision(connection.getDeployment().withShardReplicas(List.of(interruptedIds)));
+    }
+
+    commands.runInProcess("drain matching-2 --timeout 1").assertExitCode(1);
+    assertThat(readReplicaIds(cluster)).containsExactlyInAnyOrderElementsOf(interruptedIds);
+
+    // The move to a dead node can still be withdrawn.
+    commands.runInProcess("drain matching-4 --timeout", Polling.TIMEOUT.toSeconds()).assertSuccess();
+    assertThat(readReplicaIds(cluster)).doesNotContain(interruptedIds.getFirst());
+  }
+
+  private static List<Integer> listNodeIds(ClusterDirectory cluster, String... names)
+      throws IOException {
+    var deployment = ClusterFileReader.readDeployment(cluster);
+    return Stream.of(names).map(name -> deployment.getNode(name).id()).toList();
+  }
+
+  private static List<Integer> readReplicaIds(ClusterDirectory cluster) throws IOException {
+    return ClusterFileReader.readDeployment(cluster).config().getReplicaNodeIds(0);
   }
 
   /** Adds matching-4, which is below its reserve, and matching-5, which is not. */

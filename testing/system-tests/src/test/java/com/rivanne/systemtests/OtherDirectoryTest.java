@@ -1,5 +1,6 @@
 package com.rivanne.systemtests;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.configuration.ClusterDirectory;
@@ -55,6 +56,28 @@ class OtherDirectoryTest extends UpFixture {
     assertThat(output.assertExitCode(1).stderr()).contains("reaches another process");
     assertThat(new NodeProcesses(other).isRunning("matching-2")).isFalse();
     assertThat(new NodeProcesses(cluster).isRunning("matching-2")).isTrue();
+  }
+
+  @Test
+  void shouldFollowAReplacementOntoThisHostAndTheReuseOfItsAddress() throws IOException {
+    commands.runInProcess("bundle").assertSuccess();
+    var operator = new Commands(cluster.root().resolve("bundles/operator"));
+    Deployment before = ClusterFileReader.readDeployment(cluster);
+    var vacatedAddress = before.getAddresses(before.getNode("matching-2")).nodePort().advertised();
+    commands.runInProcess("down matching-2").assertSuccess();
+    commands.runInProcess("replace matching-2 --address", ports.allocatePort().listen()).assertSuccess();
+    String addition = "add-node matching-4 --address " + vacatedAddress;
+    commands.runInProcess(addition, "--zone=zone-1").assertSuccess();
+
+    operator.runInProcess("status");
+
+    assertThat(ClusterFileReader.readDeployment(new ClusterDirectory(operator.clusterDirectory())))
+        .isEqualTo(ClusterFileReader.readDeployment(cluster));
+    commands.runInProcess(addition, "--zone=zone-1").assertSuccess();
+    for (String option : List.of("--rack=r2", "--event-loops=7", "--metrics-address=127.0.0.1:9")) {
+      assertThat(commands.runInProcess(addition, option).assertExitCode(2).stderr())
+          .contains("with other options");
+    }
   }
 
   @Test

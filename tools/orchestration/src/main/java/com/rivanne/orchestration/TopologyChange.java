@@ -1,5 +1,7 @@
 package com.rivanne.orchestration;
 
+import com.rivanne.operator.status.GroupView;
+import java.util.Map;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -107,10 +109,22 @@ public final class TopologyChange {
     Deployment next;
     do {
       next = MoveSequencer.planNextRevision(getDeployment(), target, findDownNodeIds());
+      next = MoveSequencer.holdMovingShards(getDeployment(), next, target, findMovingVoterIds());
       publishRevision(next);
       waitForMoves(timeout);
     } while (!next.config().shardReplicas().equals(target.config().shardReplicas()));
     waitForDeletions();
+  }
+
+  /** Returns the voters of each shard that has not reached its configured nodes. */
+  private Map<Integer, List<Integer>> findMovingVoterIds() {
+    ClusterStatus status = collector.collectStatus().join();
+    return status.getMovingShards().stream()
+        .map(status::getGroup)
+        .filter(group -> group.absentVoterIds().isEmpty() && !group.hasUnknownVoters())
+        .collect(
+            Collectors.toMap(
+                GroupView::groupId, group -> group.members().stream().map(NodeConfig::id).toList()));
   }
 
   private Set<Integer> findDownNodeIds() {

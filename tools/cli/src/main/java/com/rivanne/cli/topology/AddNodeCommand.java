@@ -140,6 +140,10 @@ public final class AddNodeCommand extends TopologyCommand {
     }
   }
 
+  private boolean hasAddressOption() {
+    return address != null || listenAddress != null || metricsAddress != null || hasGatewayAddresses();
+  }
+
   private boolean hasGatewayAddresses() {
     return clientAddress != null
         || httpAddress != null
@@ -153,12 +157,15 @@ public final class AddNodeCommand extends TopologyCommand {
       return false;
     }
     NodeConfig node = deployment.getNode(nodeName);
-    Address knownAddress = deployment.getAddresses(node).nodePort().advertised();
+    NodeAddresses known = deployment.getAddresses(node);
     if (node.role() != role
         || !deployment.config().getGroupIds(node.id()).isEmpty()
-        || (address != null && !Address.parse(address).equals(knownAddress))) {
+        || (loopCount != null && loopCount != node.eventLoopCount())
+        || !labels.applyTo(known, deployment).equals(known)
+        || (hasAddressOption() && !createAddresses(known).withLabels(known.zone(), known.rack()).equals(known))) {
       throw new InputException(
-          "the cluster already has a node " + nodeName + " at " + knownAddress);
+          "the cluster already has a node %s at %s, with other options or with replicas; to change it, remove it and add it under a new name"
+              .formatted(nodeName, known.nodePort().advertised()));
     }
     return true;
   }
@@ -193,10 +200,7 @@ public final class AddNodeCommand extends TopologyCommand {
 
   private NodeAddresses createAddresses(NodeAddresses model) {
     if (address == null) {
-      if (!model.nodePort().advertised().isLoopback()
-          || listenAddress != null
-          || metricsAddress != null
-          || hasGatewayAddresses()) {
+      if (!model.nodePort().advertised().isLoopback() || hasAddressOption()) {
         throw new InputException(
             "--address is required, unless all addresses are free loopback ports");
       }

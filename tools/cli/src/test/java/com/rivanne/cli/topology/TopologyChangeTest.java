@@ -126,6 +126,27 @@ class TopologyChangeTest {
     assertThat(ClusterFileReader.readDeployment(directory).getNodeNames()).contains("appended");
   }
 
+  @Test
+  void shouldStoreReplacementsThatExchangeTheirAddresses() throws IOException {
+    ClusterDirectory directory = writeDirectory();
+    List<NodeAddresses> addresses = new ArrayList<>(deployment.addresses());
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      NodeAddresses.Port port = deployment.addresses().get(1 - nodeId).nodePort();
+      addresses.set(nodeId, new NodeAddresses(port, null, Map.of(), 1, addresses.get(nodeId).zone()));
+    }
+    ClusterConfig config = deployment.config();
+    var source =
+        new Deployment(
+            config.withTopology(1, config.nodes(), config.shardReplicas()),
+            addresses,
+            deployment.storage(),
+            deployment.currency());
+
+    TopologyEditor.storeChanges(directory, source, _ -> true);
+
+    assertThat(ClusterFileReader.readDeployment(directory)).isEqualTo(source);
+  }
+
   private ClusterDirectory writeDirectory() throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     ClusterFileWriter.writeDeployment(directory, deployment);

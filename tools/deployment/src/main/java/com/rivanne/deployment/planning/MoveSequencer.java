@@ -1,5 +1,6 @@
 package com.rivanne.deployment.planning;
 
+import java.util.Map;
 import com.rivanne.configuration.Deployment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,32 @@ public final class MoveSequencer {
                         target.config().getReplicaNodeIds(shard),
                         downNodeIds))
             .toList());
+  }
+
+  /**
+   * Returns {@code next} with each shard that an earlier command has left in a move held back. Such
+   * a shard first completes that move, or returns to its voters if {@code target} does not need it.
+   *
+   * @param voterIdsByShard the voters of those shards
+   */
+  public static Deployment holdMovingShards(
+      Deployment current,
+      Deployment next,
+      Deployment target,
+      Map<Integer, List<Integer>> voterIdsByShard) {
+    List<List<Integer>> shardReplicas = new ArrayList<>(next.config().shardReplicas());
+    voterIdsByShard.forEach(
+        (shard, voterIds) -> {
+          List<Integer> configuredIds = current.config().getReplicaNodeIds(shard);
+          // With a surplus voter, only a demotion remains, which waits for no download.
+          boolean completesMove =
+              voterIds.size() != configuredIds.size()
+                  || configuredIds.stream()
+                      .filter(id -> !voterIds.contains(id))
+                      .allMatch(target.config().getReplicaNodeIds(shard)::contains);
+          shardReplicas.set(shard, completesMove ? configuredIds : voterIds);
+        });
+    return next.withShardReplicas(shardReplicas);
   }
 
   private static List<Integer> planShard(

@@ -1,0 +1,9 @@
+# The repeat of an interrupted `drain` gave one zone a majority
+
+- **Found by** an independent test of consensus (a model).
+- **Symptom.** `drain` of two nodes timed out during a download, and was repeated as the manual says. A shard then had two of three voters in one zone, whose loss stopped the venue.
+- **Cause.** `MoveSequencer` plans from the configured placement, and a command waited for the moves only after it had published a revision. The group then had two learners, and exchanged its voters in any order.
+- **Fix.** Before every revision, the command reads each shard's voters. A shard that is still moving keeps its placement, or returns to its voters if the new target does not need that move.
+- **Option that lost.** A plain wait before the first revision: a move to a node that has died could then never be withdrawn.
+- **Test.** `DrainTargetTest.shouldStartNoSecondMoveOfAShardAfterAnInterruptedOne`.
+- **Cost.** One more status request for each revision, and one more revision after an interruption.
