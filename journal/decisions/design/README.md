@@ -7,4 +7,5 @@
 - [A manual by reader](manual-by-reader.md)
 - [Code for old programs and old data](old-programs.md)
 - [One definition of an order's fields](order-fields.md)
+- [The losses that remain](remaining-losses.md)
 - [Five directories and a shorter manual](repository-layout.md)

@@ -1,13 +1,13 @@
 package com.rivanne.raft;
 
-import com.rivanne.raft.Message.HeartbeatResponse;
-import com.rivanne.raft.Message.Heartbeat;
-import org.jspecify.annotations.Nullable;
 import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.Body;
 import com.rivanne.raft.Message.Handshake;
+import com.rivanne.raft.Message.Heartbeat;
+import com.rivanne.raft.Message.HeartbeatResponse;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hard state and the trust of a replica, and the only sender of its messages.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorruptionRepairTest {
   private static final String VALUES_PATH = "shard-0/files/" + ListMachine.FILE_NAME;
@@ -165,6 +166,18 @@ class CorruptionRepairTest {
       cluster.startNode(nodeId);
     }
     assertDisksAreIntact();
+  }
+
+  @Test
+  @ExpectedToFail("A lost snapshot costs the vote; see journal/bugs/storage/lost-snapshot-vote.md")
+  void shouldElectALeaderWithOneSnapshotCorruptAndAnotherDiskEmpty() {
+    stopAllNodes();
+    cluster.disks[0].flipBit(SNAPSHOT_PATH, 20);
+    cluster.disks[1].wipeFiles();
+
+    IntStream.range(0, 3).forEach(cluster::startNode);
+
+    cluster.assertReplicasConverge();
   }
 
   @ParameterizedTest

@@ -28,7 +28,11 @@ import java.util.stream.Collectors;
  *     restores before release 0.5.0 did not write
  */
 public record RestoreRecord(
-    long restoreId, long backupId, List<String> nodeNames, Map<String, Long> members, boolean marksData) {
+    long restoreId,
+    long backupId,
+    List<String> nodeNames,
+    Map<String, Long> members,
+    boolean marksData) {
   private static final int VERSION = 1;
 
   /** Creates the record of a new directory, in which {@code nodes} are restored. */
@@ -38,7 +42,8 @@ public record RestoreRecord(
     List<String> names =
         nodes.stream().filter(node -> node.role() != Role.GATEWAY).map(NodeConfig::name).toList();
     return nodes.contains(getCoordinator(config))
-        ? new RestoreRecord(directoryId, backupId, names, Map.of(), true).withMembers(names, directoryId)
+        ? new RestoreRecord(directoryId, backupId, names, Map.of(), true)
+            .withMembers(names, directoryId)
         : new RestoreRecord(-directoryId, backupId, names, Map.of(), true);
   }
 

@@ -1,6 +1,5 @@
 package com.rivanne.configuration;
 
-import java.util.function.Predicate;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -86,7 +86,8 @@ public final class TopologyEditor {
     return local.config().nodes().stream()
         .filter(node -> source.config().findNode(node.id()).isPresent())
         .filter(
-            node -> source.getAddresses(node).incarnation() > local.getAddresses(node).incarnation())
+            node ->
+                source.getAddresses(node).incarnation() > local.getAddresses(node).incarnation())
         .filter(nodeFilter)
         .map(node -> Replacement.fromAddresses(node.id(), source.getAddresses(node)))
         .toList();

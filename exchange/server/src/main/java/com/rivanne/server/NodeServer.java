@@ -1,6 +1,5 @@
 package com.rivanne.server;
 
-import com.rivanne.configuration.RestoreGuard;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -14,6 +13,7 @@ import com.rivanne.configuration.IncarnationGuard;
 import com.rivanne.configuration.LayoutGuard;
 import com.rivanne.configuration.NodeAddresses;
 import com.rivanne.configuration.PidFile;
+import com.rivanne.configuration.RestoreGuard;
 import com.rivanne.configuration.RestoreRecord;
 import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.configuration.security.InitialCredentials;

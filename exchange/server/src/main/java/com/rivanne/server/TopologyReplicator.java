@@ -1,7 +1,5 @@
 package com.rivanne.server;
 
-import com.rivanne.configuration.security.CertificateFiles;
-import java.util.function.Predicate;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
@@ -11,8 +9,8 @@ import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.ClusterFileResolver;
 import com.rivanne.configuration.Deployment;
-import com.rivanne.configuration.Replacement;
 import com.rivanne.configuration.TopologyEditor;
+import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.TextFiles;
@@ -38,6 +36,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -7,7 +7,9 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
+import com.rivanne.protocol.Reason;
 import com.rivanne.simulation.history.Request;
+import com.rivanne.simulation.history.Submission;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes of different releases, and a replica with other rules, in a cluster under load. */
 class MixedBuildsTest {
@@ -55,20 +58,8 @@ class MixedBuildsTest {
 
   @Test
   void shouldHaltOnlyTheReplicaWhoseStateDivergesAndRecoverItFromPeers() {
-    // Not the preferred leader: a leader with another state gives clients its own results.
     SimulatedNode node = scenario.getMembers(0).getLast();
-    scenario.waitUntil(() -> node.getDisk().listPaths().contains("shard-0/snapshot"));
-    // The ledger stops on differing fills. This replica differs in one result, and in no fill.
-    scenario.stopWorkload();
-    scenario.runFor(Duration.ofSeconds(3));
-    byte[] activeState = openStore(node).loadSnapshot().state();
-    scenario.waitUntil(() -> !Arrays.equals(openStore(node).loadSnapshot().state(), activeState));
-    node.killProcess();
-    node.getDisk().restartProcess();
-    changeTickSize(node);
-
-    node.restartProcess();
-    scenario.waitUntilUp();
+    alterState(node);
 
     assertThat(scenario.collectStatus().getGroup(0).findLeaderName()).isNotEqualTo(node.getName());
     scenario.submitRequest(createLowestBid());
@@ -82,6 +73,55 @@ class MixedBuildsTest {
     scenario.waitUntilUp();
     scenario.runFor(Duration.ofSeconds(3));
     assertThat(scenario.describeProblems()).isEmpty();
+  }
+
+  @Test
+  void shouldHaltALeaderWhoseStateDiverges() {
+    SimulatedNode node = scenario.getMembers(0).getFirst();
+
+    submitToAlteredLeader(node);
+
+    waitForProblem(node.getName() + " has halted shard 0", "differs from the majority's");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A leader answers from its own state; see journal/decisions/design/remaining-losses.md")
+  void shouldGiveNoResultOfALeaderWhoseStateDiverges() {
+    submitToAlteredLeader(scenario.getMembers(0).getFirst());
+
+    assertThat(listResults()).containsOnly(Reason.NONE);
+  }
+
+  private void submitToAlteredLeader(SimulatedNode preferredLeader) {
+    alterState(preferredLeader);
+    scenario.waitUntil(
+        () ->
+            preferredLeader
+                .getName()
+                .equals(scenario.collectStatus().getGroup(0).findLeaderName()));
+    scenario.submitRequest(createLowestBid());
+  }
+
+  private List<Reason> listResults() {
+    return scenario.run.history().getSubmissions(createLowestBid().key()).stream()
+        .map(Submission::reason)
+        .toList();
+  }
+
+  private void alterState(SimulatedNode node) {
+    scenario.waitUntil(() -> node.getDisk().listPaths().contains("shard-0/snapshot"));
+    // The ledger stops on differing fills. This replica differs in one result, and in no fill.
+    scenario.stopWorkload();
+    scenario.runFor(Duration.ofSeconds(3));
+    byte[] activeState = openStore(node).loadSnapshot().state();
+    scenario.waitUntil(() -> !Arrays.equals(openStore(node).loadSnapshot().state(), activeState));
+    node.killProcess();
+    node.getDisk().restartProcess();
+    changeTickSize(node);
+
+    node.restartProcess();
+    scenario.waitUntilUp();
   }
 
   /**

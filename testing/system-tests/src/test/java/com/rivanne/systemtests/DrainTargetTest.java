@@ -1,17 +1,17 @@
 package com.rivanne.systemtests;
 
-import com.rivanne.orchestration.TopologyChange;
-import com.rivanne.orchestration.OperatorConnection;
-import java.io.Writer;
-import java.io.PrintWriter;
-import java.io.IOException;
-import java.util.stream.Stream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
+import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.orchestration.TopologyChange;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DrainTargetTest extends UpFixture {
@@ -56,7 +56,9 @@ class DrainTargetTest extends UpFixture {
     assertThat(readReplicaIds(cluster)).containsExactlyInAnyOrderElementsOf(interruptedIds);
 
     // The move to a dead node can still be withdrawn.
-    commands.runInProcess("drain matching-4 --timeout", Polling.TIMEOUT.toSeconds()).assertSuccess();
+    commands
+        .runInProcess("drain matching-4 --timeout", Polling.TIMEOUT.toSeconds())
+        .assertSuccess();
     assertThat(readReplicaIds(cluster)).doesNotContain(interruptedIds.getFirst());
   }
 

@@ -1,6 +1,5 @@
 package com.rivanne.systemtests;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.configuration.ClusterDirectory;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,7 +65,9 @@ class OtherDirectoryTest extends UpFixture {
     Deployment before = ClusterFileReader.readDeployment(cluster);
     var vacatedAddress = before.getAddresses(before.getNode("matching-2")).nodePort().advertised();
     commands.runInProcess("down matching-2").assertSuccess();
-    commands.runInProcess("replace matching-2 --address", ports.allocatePort().listen()).assertSuccess();
+    commands
+        .runInProcess("replace matching-2 --address", ports.allocatePort().listen())
+        .assertSuccess();
     String addition = "add-node matching-4 --address " + vacatedAddress;
     commands.runInProcess(addition, "--zone=zone-1").assertSuccess();
 

@@ -1,12 +1,12 @@
 package com.rivanne.systemtests;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.archive.DivergedArchives;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,5 @@
 package com.rivanne.orchestration;
 
-import com.rivanne.operator.status.GroupView;
-import java.util.Map;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
@@ -13,12 +11,14 @@ import com.rivanne.console.InputException;
 import com.rivanne.deployment.planning.MoveSequencer;
 import com.rivanne.deployment.planning.PlacementPlanner;
 import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.operator.status.GroupView;
 import com.rivanne.operator.status.NodeReport;
 import com.rivanne.operator.status.StatusCollector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -124,7 +124,8 @@ public final class TopologyChange {
         .filter(group -> group.absentVoterIds().isEmpty() && !group.hasUnknownVoters())
         .collect(
             Collectors.toMap(
-                GroupView::groupId, group -> group.members().stream().map(NodeConfig::id).toList()));
+                GroupView::groupId,
+                group -> group.members().stream().map(NodeConfig::id).toList()));
   }
 
   private Set<Integer> findDownNodeIds() {

@@ -1,6 +1,5 @@
 package com.rivanne.cli.backup;
 
-import com.rivanne.configuration.RestoreGuard;
 import com.rivanne.archive.backup.Backup;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cli.common.ReadTimeoutOption;
@@ -14,6 +13,7 @@ import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.DurableFiles;
 import com.rivanne.configuration.IncarnationGuard;
 import com.rivanne.configuration.NodeAddresses;
+import com.rivanne.configuration.RestoreGuard;
 import com.rivanne.configuration.RestoreRecord;
 import com.rivanne.configuration.security.CredentialFiles;
 import com.rivanne.console.ExitCode;

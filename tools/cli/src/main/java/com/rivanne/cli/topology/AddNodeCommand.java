@@ -141,7 +141,10 @@ public final class AddNodeCommand extends TopologyCommand {
   }
 
   private boolean hasAddressOption() {
-    return address != null || listenAddress != null || metricsAddress != null || hasGatewayAddresses();
+    return address != null
+        || listenAddress != null
+        || metricsAddress != null
+        || hasGatewayAddresses();
   }
 
   private boolean hasGatewayAddresses() {
@@ -162,7 +165,8 @@ public final class AddNodeCommand extends TopologyCommand {
         || !deployment.config().getGroupIds(node.id()).isEmpty()
         || (loopCount != null && loopCount != node.eventLoopCount())
         || !labels.applyTo(known, deployment).equals(known)
-        || (hasAddressOption() && !createAddresses(known).withLabels(known.zone(), known.rack()).equals(known))) {
+        || (hasAddressOption()
+            && !createAddresses(known).withLabels(known.zone(), known.rack()).equals(known))) {
       throw new InputException(
           "the cluster already has a node %s at %s, with other options or with replicas; to change it, remove it and add it under a new name"
               .formatted(nodeName, known.nodePort().advertised()));

@@ -132,7 +132,8 @@ class TopologyChangeTest {
     List<NodeAddresses> addresses = new ArrayList<>(deployment.addresses());
     for (int nodeId = 0; nodeId < 2; nodeId++) {
       NodeAddresses.Port port = deployment.addresses().get(1 - nodeId).nodePort();
-      addresses.set(nodeId, new NodeAddresses(port, null, Map.of(), 1, addresses.get(nodeId).zone()));
+      addresses.set(
+          nodeId, new NodeAddresses(port, null, Map.of(), 1, addresses.get(nodeId).zone()));
     }
     ClusterConfig config = deployment.config();
     var source =

@@ -1,10 +1,10 @@
 package com.rivanne.deployment.planning;
 
-import java.util.Map;
 import com.rivanne.configuration.Deployment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
