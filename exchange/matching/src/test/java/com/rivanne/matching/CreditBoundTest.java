@@ -72,6 +72,19 @@ class CreditBoundTest {
   }
 
   @Test
+  void shouldKeepTheLoweredCapsOfAFirmWhoseLimitIsLiftedAndSetAgainWithinACount() {
+    venue.setLimits(FirmSet.of(1, 2), LIMIT, UNCHANGED, DEFAULT_CAP);
+    venue.submitUntilFinal(0, createBuy("a", LIMIT - 1000, 1));
+    venue.runCounts(3);
+
+    venue.storeLimits(FirmSet.of(1), 0, UNCHANGED, UNCHANGED);
+    venue.setGrossLimit(LIMIT, UNCHANGED);
+    venue.runCounts(3);
+
+    assertThat(venue.submitUntilFinal(1, createBuy("b", 1001, 1))).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
   void shouldGrantNothingTwiceWhenTwoLedgerLeadersCountInDifferentOrders() {
     CreditVenue pair = new CreditVenue(2);
     pair.setGrossLimit(1000, 1);

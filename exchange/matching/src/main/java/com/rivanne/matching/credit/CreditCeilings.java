@@ -60,7 +60,7 @@ final class CreditCeilings implements CreditRules {
   private final long[] row = new long[EXPOSURE_COUNT];
   // The shard's times at its latest three reports, the latest first.
   private final long[] reportTimesUs = new long[3];
-  private final PublishedCaps publishedCaps = new PublishedCaps();
+  private final PublishedCaps publishedCaps;
 
   CreditCeilings(
       ExposureTable table, TradedValues tradedValues, ReportChain chain, LongSupplier clockUs) {
@@ -68,6 +68,7 @@ final class CreditCeilings implements CreditRules {
     this.tradedValues = tradedValues;
     this.chain = chain;
     this.clockUs = clockUs;
+    publishedCaps = new PublishedCaps(table);
   }
 
   @Override
@@ -108,7 +109,8 @@ final class CreditCeilings implements CreditRules {
     boolean confirmed =
         previous != null
             && !count.receipts().isEmpty()
-            && count.receipts().getFirst().reportDigest() == previous.digest();
+            && count.receipts().getFirst().reportDigest() == previous.digest()
+            && (!publishedCaps.hasLostCaps() || chain.unreportedFirms.isEmpty());
     BitSet firms = table.takeChangedFirms();
     reservations.startCount(firms);
     BitSet heldFirms = (BitSet) chain.unreportedFirms.clone();
@@ -169,18 +171,18 @@ final class CreditCeilings implements CreditRules {
 
   @Override
   public void removeFirm(int firm) {
+    publishedCaps.removeCaps(firm);
     reservations.removeReservations(firm);
   }
 
   @Override
   public void removeAllFirms() {
     reservations.removeAllReservations();
-    publishedCaps.removeAllCaps();
   }
 
   @Override
   public long estimateHeapBytes() {
-    return reservations.estimateHeapBytes() + publishedCaps.estimateHeapBytes();
+    return reservations.estimateHeapBytes();
   }
 
   @Override

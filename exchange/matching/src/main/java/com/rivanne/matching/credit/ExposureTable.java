@@ -35,6 +35,7 @@ public final class ExposureTable {
   // By exposure.
   private static final int CEILING = 4;
   // The lowest byte is the binary logarithm of the step, and the next that of the tolerated step.
+  // The upper half has the codes of PublishedCaps.
   private static final int STEP_SHIFTS = CEILING + EXPOSURE_COUNT;
   private static final int LINE_WORDS = STEP_SHIFTS + 1;
   // By exposure, what the shard's reports have told the ledger.
@@ -217,9 +218,18 @@ public final class ExposureTable {
     setStepShifts(firm, shift << Byte.SIZE);
   }
 
+  int getCapCodes(int firm) {
+    return (int) (getWord(firm, STEP_SHIFTS) >>> Integer.SIZE);
+  }
+
+  void setCapCodes(int firm, int codes) {
+    setWord(
+        firm, STEP_SHIFTS, ((long) codes << Integer.SIZE) | (getWord(firm, STEP_SHIFTS) & 0xFFFF));
+  }
+
   /** Selects whether every change of {@code firm} counts. No fill may be pending. */
   void selectStep(int firm, boolean exact) {
-    long toleratedShift = getWord(firm, STEP_SHIFTS) >>> Byte.SIZE;
+    long toleratedShift = getWord(firm, STEP_SHIFTS) >>> Byte.SIZE & 0xFF;
     setStepShifts(firm, (toleratedShift << Byte.SIZE) | (exact ? 0 : toleratedShift));
   }
 
@@ -318,7 +328,7 @@ public final class ExposureTable {
   }
 
   private void setStepShifts(int firm, long shifts) {
-    setWord(firm, STEP_SHIFTS, shifts);
+    setWord(firm, STEP_SHIFTS, ((long) getCapCodes(firm) << Integer.SIZE) | (shifts & 0xFFFF));
     tradedValues.setStepShift(firm, isLimited(firm) ? (byte) shifts : TradedValues.NO_STEPS);
   }
 

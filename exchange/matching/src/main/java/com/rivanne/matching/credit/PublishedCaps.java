@@ -7,12 +7,12 @@ import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.ExposureRows;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /**
  * The caps that the ledger has lowered. Every shard has them of every firm that has used half of a
- * limit, so each is rounded down to a floating-point number of 10 bits. Not thread-safe.
+ * limit, so each is rounded down to a floating-point number of 10 bits, which fit in the firm's
+ * record. Not thread-safe.
  */
 final class PublishedCaps {
   private static final int MANTISSA_BITS = 4;
@@ -21,23 +21,35 @@ final class PublishedCaps {
   private static final int OVER_LIMIT_CODE = (1 << CODE_BITS) - 1;
   private static final int PRESENT_BIT = 1 << (EXPOSURE_COUNT * CODE_BITS);
 
-  private int[] codesByFirm = {};
+  private final ExposureTable table;
+  // Whether the ledger may assume caps of a firm that has no limit here, and so no record.
+  private boolean hasLostCaps;
+
+  PublishedCaps(ExposureTable table) {
+    this.table = table;
+  }
 
   boolean hasCaps(int firm) {
-    return firm < codesByFirm.length && codesByFirm[firm] != 0;
+    return table.getCapCodes(firm) != 0;
+  }
+
+  /** If so, a firm that gets a limit must wait for a new counter, which publishes all caps. */
+  boolean hasLostCaps() {
+    return hasLostCaps;
   }
 
   /** Returns a cap or {@code OVER_LIMIT}. Needs {@link #hasCaps}. */
   long getCap(int firm, int exposure) {
-    int code = (codesByFirm[firm] >>> (exposure * CODE_BITS)) & OVER_LIMIT_CODE;
+    int code = (table.getCapCodes(firm) >>> (exposure * CODE_BITS)) & OVER_LIMIT_CODE;
     long mantissa = code & ((1 << MANTISSA_BITS) - 1);
     return code == OVER_LIMIT_CODE ? OVER_LIMIT : mantissa << (code >>> MANTISSA_BITS);
   }
 
   /** Adopts the caps of {@code count}, and adds the firms concerned to {@code changedFirms}. */
   void applyCount(CreditCount count, boolean replacesAll, BitSet changedFirms) {
-    for (int firm = 0; replacesAll && firm < codesByFirm.length; firm++) {
-      if (hasCaps(firm)) {
+    if (replacesAll) {
+      hasLostCaps = false;
+      for (int firm : table.listLimitedFirms().stream().filter(this::hasCaps).toArray()) {
         setCodes(firm, 0);
         changedFirms.set(firm);
       }
@@ -58,32 +70,18 @@ final class PublishedCaps {
         });
   }
 
-  void removeAllCaps() {
-    codesByFirm = new int[0];
-  }
-
-  long estimateHeapBytes() {
-    return (long) Integer.BYTES * codesByFirm.length;
+  /** Call once {@code firm} has lost its limits. */
+  void removeCaps(int firm) {
+    hasLostCaps |= hasCaps(firm);
+    table.setCapCodes(firm, 0);
   }
 
   void writeTo(ByteWriter writer) {
-    int previousFirm = 0;
-    for (int firm = 1; firm < codesByFirm.length; firm++) {
-      if (hasCaps(firm)) {
-        writer.writeVarInt(firm - previousFirm);
-        writer.writeInt(codesByFirm[firm]);
-        previousFirm = firm;
-      }
-    }
-    writer.writeVarInt(0);
+    writer.writeBoolean(hasLostCaps);
   }
 
   void restoreState(ByteReader reader) {
-    int firm = 0;
-    for (int distance = reader.readVarInt(); distance != 0; distance = reader.readVarInt()) {
-      firm += distance;
-      setCodes(firm, reader.readInt());
-    }
+    hasLostCaps = reader.readBoolean();
   }
 
   private static int encodeCap(long cap) {
@@ -94,9 +92,10 @@ final class PublishedCaps {
   }
 
   private void setCodes(int firm, int codes) {
-    if (firm >= codesByFirm.length) {
-      codesByFirm = Arrays.copyOf(codesByFirm, firm + firm / 8 + 1);
+    if (table.isLimited(firm)) {
+      table.setCapCodes(firm, codes);
+    } else {
+      hasLostCaps |= codes != 0;
     }
-    codesByFirm[firm] = codes;
   }
 }
