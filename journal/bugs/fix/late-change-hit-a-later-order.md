@@ -11,7 +11,9 @@ changed. The comparison of send days applied only to a named day, on the assumpt
 **Fix.** From cluster version 6, `RetryGuard` compares a cancel or replace that may precede the day's open with the request that gave the live order its ID. If that one was
 sent on a later day, or has a later time, the answer is `unknown`. This holds for every source of the day but a named one. An order ID avoids the question.
 
-**Wrong guess.** Releasing the search directly after the comparison made it and the search for a closed day's order restart each other for ever. `VerdictEquivalenceTest` hung.
+**Wrong guesses.** An order of another interface has no transact time, so the first fix took its event's time. But a search does not decode that column, while a cached block has it, so replicas
+could have differed. The model missed it at first, because it took a cancel's result for its order's; running it under version 5 showed that one of its checks never failed. The day's open now stands in.
+Releasing the search directly after the comparison made it and the search for a closed day's order restart each other for ever. `VerdictEquivalenceTest` hung.
 
 **Tests.** `RetryModelTest`, and `FixRebuiltRetryTest.shouldNotApplyLostCancelToNextDaysOrder`. Two tests required a cancel that was older than its order to execute; they now expect `unknown`.
 The simulator accepts that answer for a change with an earlier day than its order, and `DayChecker` now compares a session's day too.

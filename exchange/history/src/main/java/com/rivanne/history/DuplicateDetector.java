@@ -270,11 +270,13 @@ final class DuplicateDetector {
   }
 
   /** See {@link RequestIndex#findLaterOriginal}. */
-  Lookup findLaterOriginal(OrderRequest request) {
+  Lookup findLaterOriginal(OrderRequest request, long defaultTimeUs) {
     ClientOrderId id = request.getOriginalClientOrderId();
     undatedRequest.copyFrom(request).setTradingDay(dayEnds.getOpenDay(), DaySource.CALLER);
     Lookup lookup = findId(undatedRequest, id, Caller.APPLY);
-    return lookup == Lookup.FOUND && !foundUse.mayFollow(request) ? Lookup.ABSENT : lookup;
+    return lookup == Lookup.FOUND && !foundUse.mayFollow(request, defaultTimeUs)
+        ? Lookup.ABSENT
+        : lookup;
   }
 
   /** See {@link IdSearches#addLoopCredit}. */

@@ -24,8 +24,6 @@ final class FirstUse {
   private long orderSequence;
   private int sendDay;
   private int day;
-  // The firm's transact time, or without one the shard's time.
-  private long creationTimeUs;
   // Whether the request had the ID as its own, and not only as its original ID.
   private boolean ownId;
 
@@ -93,8 +91,6 @@ final class FirstUse {
     ownId = true;
     sendDay = event.lateRequestDay == 0 ? eventDay : event.lateRequestDay;
     request.copyFrom(event.request);
-    creationTimeUs =
-        request.getTransactTimeUs() == Timestamps.NONE ? event.timeUs : request.getTransactTimeUs();
     reason = event.getReason();
     orderSequence =
         event.getType() == EventType.MASS_CANCELLED
@@ -124,8 +120,16 @@ final class FirstUse {
     return !isUsedUp() && !RequestTerms.hasSameTerms(request, retry);
   }
 
-  /** Returns whether this use's request may have been created after {@code other}. */
-  boolean mayFollow(OrderRequest other) {
+  /**
+   * Returns whether this use's request may have been created after {@code other}.
+   *
+   * @param defaultTimeUs stands in for its transact time if it has none
+   */
+  boolean mayFollow(OrderRequest other, long defaultTimeUs) {
+    long creationTimeUs =
+        request.getTransactTimeUs() == Timestamps.NONE
+            ? defaultTimeUs
+            : request.getTransactTimeUs();
     long otherTimeUs = other.getTransactTimeUs();
     return sendDay > Math.max(1, other.getTradingDay())
         || (otherTimeUs != Timestamps.NONE && otherTimeUs < creationTimeUs);
@@ -144,7 +148,6 @@ final class FirstUse {
     writer.writeVarLong(orderSequence);
     writer.writeVarInt(sendDay);
     writer.writeVarInt(day);
-    writer.writeVarLong(creationTimeUs);
   }
 
   void readFrom(ByteReader reader) {
@@ -159,7 +162,6 @@ final class FirstUse {
     orderSequence = reader.readVarLong();
     sendDay = reader.readVarInt();
     day = reader.readVarInt();
-    creationTimeUs = reader.readVarLong();
     ownId = false;
   }
 }

@@ -177,10 +177,12 @@ public final class RequestIndex {
   /**
    * Finds whether the open day's request under the original ID was first sent on a later day than
    * {@code request}, or created after its transact time. No verdict has this answer.
+   *
+   * @param defaultTimeUs counts as the creation time of a request without a transact time
    */
-  public Lookup findLaterOriginal(OrderRequest request) {
+  public Lookup findLaterOriginal(OrderRequest request, long defaultTimeUs) {
     hasExtraLookup = true;
-    Lookup lookup = duplicates.findLaterOriginal(request);
+    Lookup lookup = duplicates.findLaterOriginal(request, defaultTimeUs);
     if (lookup == Lookup.PENDING) {
       workers.suspendApply();
     }

@@ -83,8 +83,19 @@ final class RetryGuard {
     return switch (requests.findClosedOriginal(request)) {
       case FOUND -> Lookup.ABSENT;
       case PENDING -> Lookup.PENDING;
-      case ABSENT -> requests.findLaterOriginal(request);
+      case ABSENT -> requests.findLaterOriginal(request, getDefaultTimeUs(request));
     };
+  }
+
+  /**
+   * Returns the earliest transact time that may change an order of another interface. That is the
+   * day's open, plus the tolerance for the firm's clock if an earlier day may have had the ID.
+   */
+  private long getDefaultTimeUs(OrderRequest request) {
+    return historyDays.mightHaveIdBefore(
+            days.getOpenDay(), request, request.getOriginalClientOrderId())
+        ? TransactTimes.computeBoundUs(days.getOpenTimeUs())
+        : days.getOpenTimeUs();
   }
 
   /** Within one day an ID names one order, so only an earlier day's request can mean another. */

@@ -329,7 +329,7 @@ class RetryModelTest {
       if (first == null) {
         if (isFinal) {
           checkFirstResult(request, answer);
-          isAbandoned = isResultOfEqualRequest(request, answer);
+          isAbandoned |= isResultOfEqualRequest(request, answer);
           request.result = answer;
           request.resultAttemptDay = attempt.getTradingDay();
         }
@@ -337,7 +337,7 @@ class RetryModelTest {
           || first.day() <= archivedDay
           || attempt.getTradingDay() < Math.min(request.resultAttemptDay, archivedDay + 1)) {
         check(
-            answer.reason() != Reason.NONE || answer.equals(first) || isResultOfOther(answer),
+            answer.reason() != Reason.NONE || isResultOfEqualRequest(request, answer),
             "a retry is executed");
       } else {
         check(
@@ -360,12 +360,8 @@ class RetryModelTest {
                   other.step.content() == request.step.content() && answer.equals(other.result));
     }
 
-    private boolean isResultOfOther(Answer answer) {
-      return requests.stream().anyMatch(other -> answer.equals(other.result));
-    }
-
     private void checkFirstResult(Request request, Answer answer) {
-      if (answer.reason() != Reason.NONE || isResultOfOther(answer)) {
+      if (answer.reason() != Reason.NONE || isResultOfEqualRequest(request, answer)) {
         return;
       }
       if (request.step.content() == Content.CANCEL) {
@@ -409,6 +405,7 @@ class RetryModelTest {
 
     private void check(boolean holds, String violation) {
       if (!holds) {
+        isAbandoned = true;
         examplesByViolation.computeIfAbsent(violation, _ -> trace.toString());
       }
     }
