@@ -76,7 +76,14 @@ public final class EpochFeed {
 
   /** Waits up to {@code maxWait} for the query's first epoch, and returns the ledger's position. */
   public CompletableFuture<CalendarResponse> awaitEpoch(Query query, Duration maxWait) {
-    return checkHistory(query).thenCompose(_ -> watcher.awaitEpoch(query.firstEpoch(), maxWait));
+    return awaitEpoch(query, maxWait, new CompletableFuture<>());
+  }
+
+  /** Also ends the wait, with a failure, when {@code cancellation} completes. */
+  public CompletableFuture<CalendarResponse> awaitEpoch(
+      Query query, Duration maxWait, CompletableFuture<?> cancellation) {
+    return checkHistory(query)
+        .thenCompose(_ -> watcher.awaitEpoch(query.firstEpoch(), maxWait, cancellation));
   }
 
   /**

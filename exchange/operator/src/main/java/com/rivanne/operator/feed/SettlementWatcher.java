@@ -4,8 +4,8 @@ import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.operator.read.LedgerClient;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,9 @@ final class SettlementWatcher {
   private final EventLoop loop;
 
   // Owned by the loop.
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  // Those that the poll in progress may answer.
+  private final Set<Waiter> polledWaiters = new LinkedHashSet<>();
   private boolean polling;
 
   SettlementWatcher(LedgerClient ledger, EventLoop loop) {
@@ -32,13 +34,16 @@ final class SettlementWatcher {
 
   /**
    * Returns a linearizable read that began after this call, and that either has {@code epoch}
-   * settled or ended after {@code maxWait}.
+   * settled or ended after {@code maxWait}. Once {@code cancellation} completes, the result is
+   * cancelled and the watcher keeps nothing of this call.
    */
-  CompletableFuture<CalendarResponse> awaitEpoch(long epoch, Duration maxWait) {
+  CompletableFuture<CalendarResponse> awaitEpoch(long epoch, Duration maxWait, CompletableFuture<?> cancellation) {
     CompletableFuture<CalendarResponse> result = new CompletableFuture<>();
     loop.execute(
         () -> {
-          waiters.add(new Waiter(epoch, loop.getTimeNs() + maxWait.toNanos(), result));
+          Waiter waiter = new Waiter(epoch, loop.getTimeNs() + maxWait.toNanos(), result);
+          waiters.add(waiter);
+          var _ = cancellation.thenRunAsync(() -> cancelWaiter(waiter), loop);
           if (!polling) {
             startPoll();
           }
@@ -46,19 +51,25 @@ final class SettlementWatcher {
     return result;
   }
 
+  private void cancelWaiter(Waiter waiter) {
+    waiters.remove(waiter);
+    polledWaiters.remove(waiter);
+    waiter.result().cancel(false);
+  }
+
   private void startPoll() {
     polling = true;
-    List<Waiter> polled = List.copyOf(waiters);
+    polledWaiters.addAll(waiters);
     waiters.clear();
     var _ =
         ledger
             .readCalendar()
-            .whenCompleteAsync((response, failure) -> finishPoll(polled, response, failure), loop);
+            .whenCompleteAsync(this::finishPoll, loop);
   }
 
   private void finishPoll(
-      List<Waiter> polled, CalendarResponse response, @Nullable Throwable failure) {
-    for (Waiter waiter : polled) {
+      CalendarResponse response, @Nullable Throwable failure) {
+    for (Waiter waiter : polledWaiters) {
       if (failure != null) {
         waiter.result().completeExceptionally(failure);
       } else if (response.head().settledEpoch() >= waiter.epoch()
@@ -68,6 +79,7 @@ final class SettlementWatcher {
         waiters.add(waiter);
       }
     }
+    polledWaiters.clear();
     polling = !waiters.isEmpty();
     if (polling) {
       loop.schedule(POLL_INTERVAL.toNanos(), this::startPoll);

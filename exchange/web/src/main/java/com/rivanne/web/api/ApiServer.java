@@ -42,7 +42,10 @@ public final class ApiServer {
   private final List<SessionPool> sessionPools;
   private final SharedResult<WebResponse> status;
 
-  /** Gets the body of a POST request, or else the parameters of the URL. */
+  /**
+   * Gets the body of a POST request, or else the parameters of the URL. It must create its response
+   * on the connection's thread, to which the caller's {@code RequestScope} returns after a read.
+   */
   private interface Operation {
     CompletableFuture<WebResponse> execute(Caller caller, Fields fields);
   }
@@ -72,13 +75,7 @@ public final class ApiServer {
     addOperation("GET", "/v1/orders/live", new LiveOrderRoute()::listOrders);
     addOperation("GET", "/v1/fills", history::readFills);
     addOperation("GET", "/v1/statement", history::readStatement);
-    NetsRoute nets = new NetsRoute(peers, authenticator);
-    addOperation(
-        "GET",
-        "/v1/nets",
-        (caller, fields) ->
-            nets.readEpochs(
-                caller, fields, loops.getEventLoops().get(loops.getCurrentLoopIndex())));
+    addOperation("GET", "/v1/nets", new NetsRoute(peers, authenticator)::readEpochs);
     InstrumentRoute instruments = new InstrumentRoute(peers);
     addOperation("GET", "/v1/instruments", instruments::listInstruments);
     addOperation("GET", "/v1/instruments/changes", instruments::listChanges);
@@ -144,11 +141,26 @@ public final class ApiServer {
           WebResponse.ofError(HttpResponseStatus.UNAUTHORIZED, problem)
               .withHeaders(Map.of("www-authenticate", "Bearer")));
     }
-    Fields fields = parseFields(request);
+    Thread connectionThread = Thread.currentThread();
     return sessionPools
         .get(loops.getCurrentLoopIndex())
-        .callWithSession(token, client -> operation.execute(new Caller(credential, client), fields))
+        .callWithSession(
+            token,
+            request.scope(),
+            client ->
+                operation.execute(
+                    new Caller(credential, client, request.scope()), parseFields(request)))
+        .thenApply(response -> requireThread(connectionThread, response))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)));
+  }
+
+  /** Fails an operation that works for one request on a thread that all credentials share. */
+  private static WebResponse requireThread(Thread connectionThread, WebResponse response) {
+    if (!Thread.currentThread().equals(connectionThread)) {
+      throw new IllegalStateException(
+          "the response was created on " + Thread.currentThread().getName() + ", expected " + connectionThread.getName());
+    }
+    return response;
   }
 
   private CompletableFuture<WebResponse> readStatus(Caller caller, Fields fields) {
@@ -156,7 +168,7 @@ public final class ApiServer {
     if (caller.credential().firms().getFirmCount() < ClusterConfig.MAX_FIRM_COUNT) {
       throw caller.createRefusal("was not issued with '--firms all'");
     }
-    return status.getResult();
+    return status.awaitResult(caller.requestScope());
   }
 
   private CompletableFuture<WebResponse> describeHistory(Caller caller, Fields fields) {

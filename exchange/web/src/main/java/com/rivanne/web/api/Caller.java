@@ -4,13 +4,14 @@ import com.rivanne.client.RivanneClient;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.protocol.Instrument;
 import com.rivanne.protocol.Limits;
+import com.rivanne.web.server.RequestScope;
 import com.rivanne.web.server.WebException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** An authenticated client, and the gateway session that acts for it. */
-record Caller(Credential credential, RivanneClient client) {
+/** An authenticated request, and the gateway session that acts for it. */
+record Caller(Credential credential, RivanneClient client, RequestScope requestScope) {
   /** Returns the field {@code firm}, which a credential for one firm may omit. */
   int getFirm(Fields fields) {
     return !fields.hasField("firm") && credential.firms().getFirmCount() == 1

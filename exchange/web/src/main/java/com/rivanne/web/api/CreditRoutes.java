@@ -64,7 +64,7 @@ final class CreditRoutes {
   CompletableFuture<WebResponse> listWarnings(Caller caller, Fields fields) {
     fields.allowFields(List.of());
     return warnings
-        .getResult()
+        .awaitResult(caller.requestScope())
         .thenApply(
             all -> {
               List<CreditUsage> permitted =

@@ -39,6 +39,7 @@ final class HistoryRoutes {
   private final ReadQueue fillReads = new ReadQueue();
   private final ReadQueue statementReads = new ReadQueue();
   private final List<SharedResult<ShardHead>> shardProbes;
+  private final SharedResult<List<ShardHead>> allShardsProbe;
 
   private record FillBody(
       long epoch,
@@ -72,6 +73,9 @@ final class HistoryRoutes {
             .mapToObj(history::getShard)
             .map(shard -> SharedResult.createSerial(shard::readHead))
             .toList();
+    allShardsProbe =
+        SharedResult.createSerial(
+            () -> AsyncLoop.collectAll(shardProbes.stream().map(SharedResult::getResult).toList()));
   }
 
   CompletableFuture<WebResponse> readFills(Caller caller, Fields fields) {
@@ -93,11 +97,11 @@ final class HistoryRoutes {
     List<FillLeg> legs = new ArrayList<>();
     Supplier<CompletableFuture<?>> seek = prepareSeek(pager, cursors, fields);
     Consumer<Fill> collector = fill -> FillLeg.extractLegs(fill, firm, history, legs::add);
-    return waitForShards(selection)
+    return waitForShards(caller, selection)
         .thenCompose(
             _ ->
                 fillReads.submitRead(
-                    caller.credential(),
+                    caller.credential(), caller.requestScope(),
                     () -> seek.get().thenCompose(_ -> pager.readPage(collector))))
         .thenApply(
             _ ->
@@ -124,7 +128,7 @@ final class HistoryRoutes {
   private CompletableFuture<WebResponse> readStatement(Caller caller, Fields fields, int firm) {
     return statementReads
         .submitRead(
-            caller.credential(),
+            caller.credential(), caller.requestScope(),
             () ->
                 readStatementRange(fields)
                     .thenCompose(range -> new StatementReader(history).readStatement(firm, range)))
@@ -132,12 +136,10 @@ final class HistoryRoutes {
   }
 
   /** Precedes the queue, so that reads of an unavailable shard hold no permits. */
-  private CompletableFuture<?> waitForShards(FillSelection selection) {
-    return AsyncLoop.collectAll(
-        history
-            .selectShards(selection)
-            .mapToObj(shard -> shardProbes.get(shard).getResult())
-            .toList());
+  private CompletableFuture<?> waitForShards(Caller caller, FillSelection selection) {
+    int[] shards = history.selectShards(selection).toArray();
+    SharedResult<?> probe = shards.length == 1 ? shardProbes.get(shards[0]) : allShardsProbe;
+    return probe.awaitResult(caller.requestScope());
   }
 
   /**

@@ -86,19 +86,19 @@ final class InstrumentRoute {
             ? fields.getLong("limit", 0, Integer.MAX_VALUE)
             : Integer.MAX_VALUE;
     return states
-        .getResult()
+        .awaitResult(caller.requestScope())
         .thenApply(current -> WebResponse.ofJson(selectInstruments(current, search, state, limit)));
   }
 
   CompletableFuture<WebResponse> listChanges(Caller caller, Fields fields) {
     fields.allowFields(List.of());
-    return changes.getResult();
+    return changes.awaitResult(caller.requestScope());
   }
 
   CompletableFuture<WebResponse> describeSchedule(Caller caller, Fields fields) {
     fields.allowFields(List.of());
     return schedule
-        .getResult()
+        .awaitResult(caller.requestScope())
         .thenApply(
             response -> {
               TradingSchedule current = response.state().choice().schedule();

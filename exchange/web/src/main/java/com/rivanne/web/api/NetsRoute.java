@@ -1,6 +1,5 @@
 package com.rivanne.web.api;
 
-import com.rivanne.cluster.ledger.CalendarResponse;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.gateway.context.Authenticator;
 import com.rivanne.operator.OperatorSession;
@@ -11,11 +10,11 @@ import com.rivanne.operator.feed.FeedBatch;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.web.server.BodyStream;
+import com.rivanne.web.server.RequestScope;
 import com.rivanne.web.server.WebResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** The feed of complete epochs, with the rows of the caller's firms. Thread-safe. */
 final class NetsRoute {
@@ -49,8 +48,7 @@ final class NetsRoute {
         new EpochFeed(history, () -> CompletableFuture.completedFuture(authenticator.getAccess()));
   }
 
-  /** {@code executor} is the caller's thread, which keeps the rows off the gateway's loops. */
-  CompletableFuture<WebResponse> readEpochs(Caller caller, Fields fields, Executor executor) {
+  CompletableFuture<WebResponse> readEpochs(Caller caller, Fields fields) {
     fields.allowFields(
         List.of("firm", "history_id", "from_epoch", "to_epoch", "wait_ms", "format"));
     Options options = parseOptions(fields);
@@ -61,13 +59,10 @@ final class NetsRoute {
     CompletableFuture<Long> firstEpoch =
         fields.hasField("from_epoch")
             ? CompletableFuture.completedFuture(HistoryRoutes.parseFirstEpoch(fields, 1))
-            : history.readSettledRange().thenApply(range -> range.firstEpoch());
+            : reads.submitRead(caller.credential(), caller.requestScope(), history::readSettledRange).thenApply(range -> range.firstEpoch());
     return firms
         .thenCombine(firstEpoch, (selected, first) -> createQuery(fields, options, selected, first))
-        .thenCompose(
-            query ->
-                feed.awaitEpoch(query, options.maxWait())
-                    .thenCompose(position -> readBatch(caller, query, position, executor)))
+        .thenCompose(query -> readBatch(caller, query, options.maxWait()))
         .thenApply(batch -> createResponse(caller, batch, options.format()));
   }
 
@@ -93,8 +88,16 @@ final class NetsRoute {
   }
 
   private CompletableFuture<FeedBatch> readBatch(
-      Caller caller, EpochFeed.Query query, CalendarResponse position, Executor executor) {
-    return reads.submitRead(caller.credential(), () -> feed.readBatch(query, position, executor));
+      Caller caller, EpochFeed.Query query, Duration maxWait) {
+    RequestScope scope = caller.requestScope();
+    return scope
+        .resumeAfter(feed.awaitEpoch(query, maxWait, scope.getCancellation()))
+        .thenCompose(
+            position ->
+                reads.submitRead(
+                    caller.credential(),
+                    scope,
+                    () -> feed.readBatch(query, position, scope.getExecutor())));
   }
 
   private WebResponse createResponse(Caller caller, FeedBatch batch, Format format) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends and queries orders. Order IDs are strings, because JavaScript rounds 64-bit numbers. */
 final class OrderRoutes {
   private static final int MAX_BATCH_REQUESTS = 1_000;
+  // The heap that a parsed request and its futures take until the batch is answered.
+  private static final int BYTES_PER_PENDING_REQUEST = 768;
 
   private OrderRoutes() {}
 
@@ -76,6 +78,7 @@ final class OrderRoutes {
         fields.getObjects("requests", MAX_BATCH_REQUESTS).stream()
             .map(element -> parseSubmission(caller, element))
             .toList();
+    caller.requestScope().reserveBytes(submissions.size() * BYTES_PER_PENDING_REQUEST);
     List<CompletableFuture<ResultBody>> results =
         submissions.stream()
             .map(submission -> sendRequest(client, submission, OrderRoutes::describeResult))

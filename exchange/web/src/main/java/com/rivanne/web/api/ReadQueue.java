@@ -2,6 +2,7 @@ package com.rivanne.web.api;
 
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.gateway.limits.SharedPool;
+import com.rivanne.web.server.RequestScope;
 import com.rivanne.web.server.WebException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayDeque;
@@ -25,10 +26,33 @@ final class ReadQueue {
 
   private record WaitingRead(Credential credential, CompletableFuture<Boolean> permit) {}
 
-  <T> CompletableFuture<T> submitRead(Credential credential, Supplier<CompletableFuture<T>> read) {
-    return acquirePermit(credential)
-        .thenCompose(_ -> read.get())
+  /**
+   * Returns the result on the executor of {@code scope}. Until then it takes memory, so it counts
+   * as one of the credential's reads. A waiting read ends when its connection closes.
+   */
+  <T> CompletableFuture<T> submitRead(
+      Credential credential, RequestScope scope, Supplier<CompletableFuture<T>> read) {
+    CompletableFuture<Boolean> permit = acquirePermit(credential);
+    var _ = scope.getCancellation().thenRun(() -> cancelIfWaiting(permit));
+    CompletableFuture<T> result = permit.thenCompose(_ -> runRead(credential, read));
+    return scope.resumeAfter(result).whenComplete((_, _) -> uncountRead(credential));
+  }
+
+  private <T> CompletableFuture<T> runRead(
+      Credential credential, Supplier<CompletableFuture<T>> read) {
+    return CompletableFuture.completedFuture(read)
+        .thenCompose(Supplier::get)
         .whenComplete((_, _) -> releasePermit(credential).forEach(next -> next.complete(true)));
+  }
+
+  private void cancelIfWaiting(CompletableFuture<Boolean> permit) {
+    if (removeWaitingRead(permit)) {
+      permit.cancel(false);
+    }
+  }
+
+  private synchronized boolean removeWaitingRead(CompletableFuture<Boolean> permit) {
+    return waitingReads.removeIf(waiting -> waiting.permit().equals(permit));
   }
 
   private synchronized CompletableFuture<Boolean> acquirePermit(Credential credential) {
@@ -52,11 +76,14 @@ final class ReadQueue {
     return waitingReads.getLast().permit();
   }
 
-  /** Returns the permits of the reads that start now. */
-  private synchronized List<CompletableFuture<Boolean>> releasePermit(Credential credential) {
+  private synchronized void uncountRead(Credential credential) {
     if (readCounts.merge(credential, -1, Integer::sum) == 0) {
       readCounts.remove(credential);
     }
+  }
+
+  /** Returns the permits of the reads that start now. */
+  private synchronized List<CompletableFuture<Boolean>> releasePermit(Credential credential) {
     runningReads.addAmount(credential, -1);
     List<CompletableFuture<Boolean>> permits = new ArrayList<>();
     for (var iterator = waitingReads.iterator(); iterator.hasNext(); ) {

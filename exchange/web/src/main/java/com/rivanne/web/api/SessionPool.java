@@ -5,6 +5,7 @@ import com.rivanne.client.RivanneClient;
 import com.rivanne.client.SessionGroup;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
+import com.rivanne.web.server.RequestScope;
 import com.rivanne.web.server.WebException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
@@ -38,13 +39,15 @@ final class SessionPool {
 
   /** Runs {@code call} with the session of {@code token}, which stays open until the call ends. */
   <T> CompletableFuture<T> callWithSession(
-      String token, Function<RivanneClient, CompletableFuture<T>> call) {
+      String token, RequestScope scope, Function<RivanneClient, CompletableFuture<T>> call) {
     PooledSession pooled = sessionsByToken.get(token);
     PooledSession session = pooled == null ? openSession(token) : pooled;
     sessionsByToken.putLast(token, session);
     session.callCount++;
     session.recentlyUsed = true;
-    CompletableFuture<T> result = session.client.thenCompose(call);
+    CompletableFuture<T> result =
+        (session.client.isDone() ? session.client : scope.resumeAfter(session.client))
+            .thenCompose(call);
     var _ = result.whenCompleteAsync((_, _) -> session.callCount--, loop);
     return result;
   }

@@ -53,15 +53,15 @@ public final class MonitoringRoutes {
             () -> readiness.getResult().thenApplyAsync(metrics::formatMetrics));
 
     Router router = new Router();
-    router.addRoute("GET", "/metrics", _ -> scrape.getResult());
+    router.addRoute("GET", "/metrics", request -> scrape.awaitResult(request.scope()));
     router.addRoute(
         "GET",
         "/health/live",
-        _ -> report.getResult().thenApply(own -> createResponse(own.failure())));
+        request -> report.awaitResult(request.scope()).thenApply(own -> createResponse(own.failure())));
     router.addRoute(
         "GET",
         "/health/ready",
-        _ -> readiness.getResult().thenApply(own -> createResponse(findReadinessProblem(own))));
+        request -> readiness.awaitResult(request.scope()).thenApply(own -> createResponse(findReadinessProblem(own))));
     return router;
   }
 

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import java.util.concurrent.Executor;
 
 /**
  * Sends a {@link BodyStream}, one piece after the socket has taken the last. Other connections of
@@ -13,11 +14,13 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
  */
 final class ChunkedSender {
   private final ChannelHandlerContext context;
+  private final Executor executor;
   private final BodyStream body;
   private final ChannelPromise result;
   private final ByteWriter piece = new ByteWriter();
 
-  ChunkedSender(ChannelHandlerContext context, BodyStream body, ChannelPromise result) {
+  ChunkedSender(ChannelHandlerContext context, Executor executor, BodyStream body, ChannelPromise result) {
+    this.executor = executor;
     this.context = context;
     this.body = body;
     this.result = result;
@@ -47,7 +50,7 @@ final class ChunkedSender {
         .addListener(
             write -> {
               if (write.isSuccess()) {
-                context.executor().execute(this::sendPiece);
+                executor.execute(this::sendPiece);
               } else {
                 result.setFailure(write.cause());
               }

@@ -39,6 +39,11 @@ final class ConnectionOwner {
     return owner;
   }
 
+  /** Call once the connection is closed, and none of its requests is in progress. */
+  void releaseConnection() {
+    connections.removeChannel(channel);
+  }
+
   boolean isRevoked() {
     return !owner.equals(ConnectionTable.ANONYMOUS)
         && resolver.findOwner(ownerAuthorization) == null;

@@ -25,6 +25,7 @@ final class ConnectionTable {
     shares = new SharedPool<>(limits.maxConnections());
   }
 
+  /** If this returns true, {@code channel} counts until {@link #removeChannel}. */
   synchronized boolean tryAddChannel(Channel channel) {
     if (anonymousChannels.size() >= limits.maxAnonymousConnections()
         || anonymousChannels.size() + ownersByChannel.size() >= limits.maxConnections()) {
@@ -34,7 +35,6 @@ final class ConnectionTable {
       var _ = anonymousChannels.removeFirst().close();
     }
     anonymousChannels.add(channel);
-    channel.closeFuture().addListener(_ -> removeChannel(channel));
     return true;
   }
 
@@ -51,7 +51,7 @@ final class ConnectionTable {
     return true;
   }
 
-  private synchronized void removeChannel(Channel channel) {
+  synchronized void removeChannel(Channel channel) {
     anonymousChannels.remove(channel);
     String owner = ownersByChannel.remove(channel);
     if (owner != null) {

@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.HttpVersion;
 
 /** What a connection has received, and must answer in its turn. */
 sealed interface Exchange {
-  /** A request, whose {@code bufferRelease} must run once it is answered. */
+  /** A request, whose {@code bufferRelease} must run once it is answered or discarded. */
   record Accepted(
       String owner,
       WebRequest request,

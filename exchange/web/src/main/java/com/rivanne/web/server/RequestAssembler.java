@@ -1,6 +1,7 @@
 package com.rivanne.web.server;
 
 import com.rivanne.gateway.limits.SharedPool;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -9,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -30,13 +32,15 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   private static final int MAX_HEADER_COUNT = 128;
-  // The limits on connections and pipelining bound heads of this size.
+  // The limit on connections bounds one head of this size for each.
   private static final int UNMETERED_HEAD_BYTES = 1024;
   private static final int BYTES_PER_PARAMETER = 128;
+  private static final int BYTES_PER_PIPELINED_REQUEST = 1024;
 
   private final int maxBodyBytes;
   private final SharedPool<String> requestBuffers;
   private final ConnectionOwner connectionOwner;
+  private final FairScheduler scheduler;
   // Of the current request and of those that are not answered yet.
   private final List<Reservation> reservations = new ArrayList<>();
   private Reservation reservation = new Reservation(ConnectionTable.ANONYMOUS);
@@ -46,7 +50,8 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private boolean refused;
 
   RequestAssembler(
-      int maxBodyBytes, SharedPool<String> requestBuffers, ConnectionOwner connectionOwner) {
+      int maxBodyBytes, SharedPool<String> requestBuffers, ConnectionOwner connectionOwner, FairScheduler scheduler) {
+    this.scheduler = scheduler;
     this.maxBodyBytes = maxBodyBytes;
     this.requestBuffers = requestBuffers;
     this.connectionOwner = connectionOwner;
@@ -73,13 +78,26 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       }
     } catch (WebException exception) {
       refused = true;
+      discardIncompleteRequest();
+      // The codec keeps an entry for each request, and each may be sent "100 Continue".
+      String codecName = context.pipeline().context(HttpServerCodec.class).name();
+      context.pipeline().addBefore(codecName, null, new InputDiscarder());
       context.fireChannelRead(new Exchange.Refused(exception.toResponse()));
     }
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    List.copyOf(reservations).forEach(Reservation::releaseBytes);
+    discardIncompleteRequest();
+  }
+
+  /** A complete request's reservation belongs to its {@link Exchange}. */
+  private void discardIncompleteRequest() {
+    if (head != null) {
+      reservation.releaseBytes();
+      head = null;
+      body = new ByteArrayOutputStream();
+    }
   }
 
   private void readPart(ChannelHandlerContext context, HttpObject part) throws IOException {
@@ -94,15 +112,18 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       throw new WebException(status, "malformed HTTP: " + cause.getMessage());
     }
     if (part instanceof HttpRequest request) {
-      head = request;
       String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
       reservation = new Reservation(connectionOwner.identifyRequest(authorization));
       reservations.add(reservation);
+      head = request;
       int separatorCount =
           (int) request.uri().chars().filter(character -> character == '&').count();
       int headBytes =
           authorization.length() + request.uri().length() + separatorCount * BYTES_PER_PARAMETER;
-      reservation.acquireBytes(Math.max(0, headBytes - UNMETERED_HEAD_BYTES));
+      reservation.acquireBytes(
+          reservations.size() == 1
+              ? Math.max(0, headBytes - UNMETERED_HEAD_BYTES)
+              : headBytes + BYTES_PER_PIPELINED_REQUEST);
     }
     if (part instanceof HttpContent content) {
       acquireBodyBytes(content.content().readableBytes());
@@ -112,7 +133,9 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       headerCount = 0;
       byte[] bytes = body.toByteArray();
       body = new ByteArrayOutputStream();
-      context.fireChannelRead(createExchange(Objects.requireNonNull(head), bytes));
+      Exchange exchange = createExchange(Objects.requireNonNull(head), bytes);
+      head = null;
+      context.fireChannelRead(exchange);
     }
   }
 
@@ -131,10 +154,11 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       QueryStringDecoder uri =
           QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
       String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+      var scope = new RequestScope(scheduler.createExecutor(reservation.owner), reservation::acquireBytes);
       return new Exchange.Accepted(
           reservation.owner,
           new WebRequest(
-              request.method().name(), uri.rawPath(), uri.parameters(), authorization, bytes),
+              request.method().name(), uri.rawPath(), uri.parameters(), authorization, bytes, scope),
           request.protocolVersion(),
           HttpUtil.isKeepAlive(request),
           reservation::releaseBytes);
@@ -152,6 +176,11 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
     }
     reservation.acquireBytes(byteCount);
     reservation.bodyBytes += byteCount;
+  }
+
+  private static final class InputDiscarder extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {}
   }
 
   /** What one request holds of {@link #requestBuffers}. */
@@ -175,7 +204,6 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       acquiredBytes += byteCount;
     }
 
-    /** A request can be answered after its connection has released everything. */
     void releaseBytes() {
       if (reservations.remove(this) && acquiredBytes > 0) {
         requestBuffers.addAmount(owner, -acquiredBytes);

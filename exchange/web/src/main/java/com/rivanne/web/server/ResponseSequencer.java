@@ -22,13 +22,18 @@ import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Answers one connection's requests one at a time. The next starts once the socket has taken the
  * last response, so a client that does not read holds one response at most.
+ *
+ * <p>A close discards the requests that wait, and cancels the one that runs. The connection and
+ * that request count against their credential until its route has completed.
  */
 final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResponseSequencer.class);
@@ -43,8 +48,12 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
   private final SharedPool<String> responseBuffers;
   private final ConnectionOwner connectionOwner;
   private final long idleTimeoutNs;
-  // The first one is being answered.
+  // Those whose answer has not begun.
   private final Deque<Exchange> exchanges = new ArrayDeque<>();
+  // The request whose route has not completed.
+  private Exchange.@Nullable Accepted running;
+  private boolean answering;
+  private boolean closed;
   private long idleSinceNs = System.nanoTime();
   private boolean inputClosed;
 
@@ -67,17 +76,38 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
             .executor()
             .scheduleWithFixedDelay(
                 () -> closeIfIdleOrRevoked(context), intervalNs, intervalNs, TimeUnit.NANOSECONDS);
-    context.channel().closeFuture().addListener(_ -> timer.cancel(false));
+    context.channel().closeFuture().addListener(_ -> {
+      timer.cancel(false);
+      cancelRequests();
+    });
+  }
+
+  private void cancelRequests() {
+    closed = true;
+    exchanges.forEach(ResponseSequencer::releaseBuffers);
+    exchanges.clear();
+    if (running == null) {
+      connectionOwner.releaseConnection();
+    } else {
+      running.request().scope().getCancellation().complete(null);
+    }
+  }
+
+  private static void releaseBuffers(Exchange exchange) {
+    if (exchange instanceof Exchange.Accepted accepted) {
+      accepted.bufferRelease().run();
+    }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Exchange exchange) {
-    if (exchanges.size() == MAX_PIPELINED_REQUESTS) {
+    if (closed || exchanges.size() + 1 == MAX_PIPELINED_REQUESTS) {
+      releaseBuffers(exchange);
       var _ = context.close();
       return;
     }
     exchanges.addLast(exchange);
-    if (exchanges.size() == 1) {
+    if (!answering) {
       answerFirstExchange(context);
     }
   }
@@ -85,7 +115,7 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     inputClosed |= event instanceof ChannelInputShutdownEvent;
-    if (inputClosed && exchanges.isEmpty()) {
+    if (inputClosed && !answering) {
       var _ = context.close();
     }
   }
@@ -104,22 +134,30 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
 
   private void answerFirstExchange(ChannelHandlerContext context) {
     idleSinceNs = System.nanoTime();
-    switch (exchanges.getFirst()) {
+    answering = true;
+    switch (exchanges.removeFirst()) {
       // The client closes, or the idle timeout does. Closing with unread input would reset the
       // connection, and the client could lose the response.
       case Exchange.Refused refused ->
-          writeResponse(context, refused.response(), HttpVersion.HTTP_1_1, false)
+          writeResponse(context, context.executor(), refused.response(), HttpVersion.HTTP_1_1, false)
               .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       case Exchange.Accepted accepted -> {
-        CompletableFuture<WebResponse> result =
-            responseBuffers.isShareExhausted(accepted.owner())
-                ? CompletableFuture.completedFuture(BUFFERS_FULL)
-                : router.handleRequest(accepted.request());
+        running = accepted;
+        // The response is counted on the thread that creates it, before it waits in any queue.
         var _ =
-            result.thenAcceptAsync(
-                response -> sendResponse(context, accepted, response), context.executor());
+            CompletableFuture.completedFuture(accepted)
+                .thenComposeAsync(this::callRoute, accepted.request().scope().getExecutor())
+                .thenApply(result -> reserveResponse(accepted, result))
+                .thenAcceptAsync(
+                    response -> sendResponse(context, accepted, response), context.executor());
       }
     }
+  }
+
+  private CompletableFuture<WebResponse> callRoute(Exchange.Accepted exchange) {
+    return responseBuffers.isShareExhausted(exchange.owner())
+        ? CompletableFuture.completedFuture(BUFFERS_FULL)
+        : router.handleRequest(exchange.request());
   }
 
   /**
@@ -140,20 +178,27 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
   }
 
   private void sendResponse(
-      ChannelHandlerContext context, Exchange.Accepted exchange, WebResponse result) {
-    WebResponse response = reserveResponse(exchange, result);
+      ChannelHandlerContext context, Exchange.Accepted exchange, WebResponse response) {
     int bodyBytes = response.getRetainedBytes();
+    running = null;
+    releaseBuffers(exchange);
+    if (closed) {
+      responseBuffers.addAmount(exchange.owner(), -bodyBytes);
+      connectionOwner.releaseConnection();
+      return;
+    }
     // HTTP/1.0 has no chunks, so the end of the connection ends a stream.
     boolean keepAlive =
         exchange.keepAlive()
             && (response.stream() == null || !exchange.version().equals(HttpVersion.HTTP_1_0));
     idleSinceNs = System.nanoTime();
-    exchange.bufferRelease().run();
-    writeResponse(context, response, exchange.version(), keepAlive)
+    // The listener must not keep the request, whose buffers are released.
+    String owner = exchange.owner();
+    writeResponse(context, exchange.request().scope().getExecutor(), response, exchange.version(), keepAlive)
         .addListener(
             write -> {
-              responseBuffers.addAmount(exchange.owner(), -bodyBytes);
-              exchanges.removeFirst();
+              responseBuffers.addAmount(owner, -bodyBytes);
+              answering = false;
               if (!write.isSuccess() || !keepAlive || (inputClosed && exchanges.isEmpty())) {
                 var _ = context.close();
               } else if (!exchanges.isEmpty()) {
@@ -164,6 +209,7 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
 
   private static ChannelFuture writeResponse(
       ChannelHandlerContext context,
+      Executor executor,
       WebResponse response,
       HttpVersion requestVersion,
       boolean keepAlive) {
@@ -181,7 +227,7 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
     setHeaders(head.headers(), response, requestVersion, keepAlive);
     var _ = context.write(head);
     ChannelPromise result = context.newPromise();
-    context.executor().execute(new ChunkedSender(context, stream, result)::sendPiece);
+    executor.execute(new ChunkedSender(context, executor, stream, result)::sendPiece);
     return result;
   }
 

@@ -36,6 +36,7 @@ public final class Router {
   }
 
   private CompletableFuture<WebResponse> callRoute(WebRequest request) {
+    request.scope().requireOpenConnection();
     Map<String, Route> routes = routesByPath.get(request.path());
     if (routes == null) {
       throw new WebException(

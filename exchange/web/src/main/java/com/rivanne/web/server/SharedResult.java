@@ -32,6 +32,12 @@ public final class SharedResult<T> {
     return new SharedResult<>(reader, false);
   }
 
+  /** Returns the result on the executor of {@code scope}, or fails once that is cancelled. */
+  public CompletableFuture<T> awaitResult(RequestScope scope) {
+    return scope.resumeAfterShared(getResult());
+  }
+
+  /** For another shared read. Its dependents run on the reader's thread, unlike a request's. */
   public synchronized CompletableFuture<T> getResult() {
     long nowNs = System.nanoTime();
     if (result == null

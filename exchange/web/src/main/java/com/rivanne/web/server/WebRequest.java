@@ -13,7 +13,8 @@ public record WebRequest(
     String path,
     Map<String, List<String>> parameters,
     String authorization,
-    byte[] body) {
+    byte[] body,
+    RequestScope scope) {
   /** Omits the authorization, which is a secret. */
   @Override
   public String toString() {

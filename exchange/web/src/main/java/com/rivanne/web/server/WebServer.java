@@ -11,9 +11,12 @@ import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class WebServer {
   private final ConnectionTable connections;
   private final SharedPool<String> requestBuffers;
   private final SharedPool<String> responseBuffers;
+  private final Map<EventExecutor, FairScheduler> schedulers = new ConcurrentHashMap<>();
   private OwnerResolver ownerResolver = _ -> null;
   private @Nullable ServerTls tls;
 
@@ -93,11 +97,9 @@ public final class WebServer {
     }
     // A client that closes its output still expects its responses.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    if (tls != null) {
-      channel.pipeline().addLast(tls.createHandler(channel, bindAddress));
-    }
     var owner = new ConnectionOwner(channel, connections, ownerResolver);
-    var assembler = new RequestAssembler(limits.maxBodyBytes(), requestBuffers, owner);
+    FairScheduler scheduler = schedulers.computeIfAbsent(channel.eventLoop(), FairScheduler::new);
+    var assembler = new RequestAssembler(limits.maxBodyBytes(), requestBuffers, owner, scheduler);
     var decoding =
         new HttpDecoderConfig()
             .setHeadersFactory(
@@ -113,5 +115,8 @@ public final class WebServer {
             new HttpServerExpectContinueHandler(),
             assembler,
             new ResponseSequencer(router, responseBuffers, owner, limits.idleTimeout()));
+    if (tls != null) {
+      channel.pipeline().addFirst(tls.createHandler(channel, bindAddress));
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.web.server.RequestScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,11 +59,43 @@ class ReadQueueTest {
     assertThatThrownBy(() -> submitReads(FIRST, 1)).hasMessageContaining("too many reads");
   }
 
+  @Test
+  void shouldDropWaitingReadsOfClosedConnection() {
+    submitReads(FIRST, SHARE);
+    var closing = new RequestScope(Runnable::run, _ -> {});
+    submitReads(FIRST, SHARE, closing);
+
+    closing.getCancellation().complete(null);
+    List.copyOf(startedReads).forEach(read -> read.complete("done"));
+
+    assertThat(startedReads).hasSize(SHARE);
+    submitReads(FIRST, ReadQueue.MAX_READS_PER_CREDENTIAL);
+  }
+
+  @Test
+  void shouldCountResultUntilItsThreadHasTakenIt() {
+    List<Runnable> tasks = new ArrayList<>();
+    submitReads(FIRST, ReadQueue.MAX_READS_PER_CREDENTIAL, new RequestScope(tasks::add, _ -> {}));
+    for (int index = 0; index < ReadQueue.MAX_READS_PER_CREDENTIAL; index++) {
+      startedReads.get(index).complete("done");
+    }
+    assertThatThrownBy(() -> submitReads(FIRST, 1)).hasMessageContaining("too many reads");
+
+    tasks.getFirst().run();
+
+    submitReads(FIRST, 1);
+  }
+
   private void submitReads(Credential credential, int readCount) {
+    submitReads(credential, readCount, new RequestScope(Runnable::run, _ -> {}));
+  }
+
+  private void submitReads(Credential credential, int readCount, RequestScope scope) {
     for (int index = 0; index < readCount; index++) {
       var _ =
           queue.submitRead(
               credential,
+              scope,
               () -> {
                 startedReads.add(new CompletableFuture<>());
                 return startedReads.getLast();

@@ -4,6 +4,7 @@ import com.rivanne.client.RivanneClient;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.operator.OperatorSession;
+import com.rivanne.web.server.RequestScope;
 import com.rivanne.web.server.WebResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,7 @@ public final class ApiOperations {
   private final List<BiFunction<Caller, Fields, CompletableFuture<WebResponse>>> operations;
 
   public ApiOperations(RivanneClient client, OperatorSession peers, Gateway gateway) {
-    caller = new Caller(Credential.forToken("name", "token", client.getPermittedFirms()), client);
+    caller = new Caller(Credential.forToken("name", "token", client.getPermittedFirms()), client, new RequestScope(Runnable::run, _ -> {}));
     HistoryRoutes history = new HistoryRoutes(peers, gateway);
     operations =
         List.of(
