@@ -19,3 +19,4 @@
 - [A stalled loop cancelled the orders of connected sessions](stalled-loop-cancels-orders.md)
 - [The gateway's own close counted as the client's disconnect](dismissed-sessions.md)
 - [The venue's retries of `credit_pending` used up the order rate](credit-retries-use-the-rate.md)
+- [A closed binary connection kept its input buffer](closed-connection-buffer.md)

@@ -267,7 +267,13 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   private void markClosed(String reason) {
     state = State.CLOSED;
     loop.getClientBuffers().removeHolder(this);
-    loop.defer(() -> handler.onClose(this, reason));
+    loop.defer(
+        () -> {
+          // The handler may keep this connection, whose buffer no budget counts any more.
+          ownDecoder.clear();
+          ownDecoder.trimBuffer();
+          handler.onClose(this, reason);
+        });
   }
 
   private void completeFrame() {
@@ -363,7 +369,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
             });
   }
 
-  private int getRetainedBytes() {
+  int getRetainedBytes() {
     return ownDecoder.getBuffer().getArray().length;
   }
 

@@ -98,6 +98,27 @@ class NettyHostTest extends HostFixture {
     }
   }
 
+  /** A gateway keeps a closed session's connection until its requests are answered. */
+  @Test
+  void shouldReleaseIncompleteFrameOfClosedConnection() throws Exception {
+    RecordingHandler accepted = new RecordingHandler();
+    server.listenForClients(0, _ -> accepted);
+    byte[] frame = new byte[PeerKind.CLIENT.getMaxFrameBytes()];
+    LittleEndian.putInt(frame, 0, frame.length);
+    NettyConnection connection;
+    try (Socket socket = openTlsSocket(server.getClientAddress())) {
+      socket.getOutputStream().write(frame);
+      connection = (NettyConnection) accepted.awaitOpen();
+      while (callOn(getFirstLoop(server), connection::getRetainedBytes) < frame.length) {
+        Thread.onSpinWait();
+      }
+    }
+
+    accepted.awaitCloseReason();
+
+    assertThat(callOn(getFirstLoop(server), connection::getRetainedBytes)).isLessThan(1024);
+  }
+
   @Test
   void shouldCloseClientsWithLongestIncompleteFramesWhenBuffersAreFull() throws Exception {
     BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
