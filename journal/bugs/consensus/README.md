@@ -13,3 +13,4 @@
 - [Two voters and an old disk](two-voters.md)
 - [A dead boot without a reservation superseded the only process](unreserved-boot.md)
 - [A wiped voter was `up` without its shard](voter-without-replica.md)
+- [A deposed leader answered a read under its successor's term](read-after-its-term.md)

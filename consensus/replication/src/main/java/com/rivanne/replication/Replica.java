@@ -47,7 +47,11 @@ public interface Replica {
    */
   long proposeBatch(byte[] payload, int length);
 
-  /** Calls back once the state machine reflects every entry committed before this call. */
+  /**
+   * Calls back once the state machine reflects every entry committed before this call. The read is
+   * confirmed only if this replica still leads the term of the call, so the callback may label its
+   * answer with {@link #getTerm}.
+   */
   void confirmRead(ReadCallback callback);
 
   /**

@@ -214,6 +214,28 @@ class ReplicaHostTest {
     assertThat(leader.values).containsExactly(7);
   }
 
+  /** Its answer would carry the successor's term, with the state of this replica. */
+  @Test
+  void shouldFailConfirmedReadThatIsAppliedAfterItsTerm() {
+    ListMachine leader = cluster.machines[0];
+    leader.suspended = true;
+    cluster.callOnLoop(0, () -> leader.replica.proposeEntry(ListMachine.encodeValue(7)));
+    cluster.runUntilStable();
+    List<Boolean> outcomes = startRead();
+    cluster.runUntilStable();
+    long term = cluster.getStatus(0).raft().term();
+    cluster.hosts[0].pauseProcess();
+    cluster.runUntil(() -> cluster.machines[1].replica.isLeader() || cluster.machines[2].replica.isLeader());
+    cluster.hosts[0].resumeProcess();
+    cluster.runUntil(() -> leader.replica.getTerm() > term);
+
+    leader.suspended = false;
+    cluster.hosts[0].getEventLoop(0).execute(leader.replica::resumeApply);
+    cluster.runUntilStable();
+
+    assertThat(outcomes).containsExactly(false);
+  }
+
   private List<Boolean> startRead() {
     List<Boolean> outcomes = new ArrayList<>();
     Replica replica = cluster.machines[0].replica;

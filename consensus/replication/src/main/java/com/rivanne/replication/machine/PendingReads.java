@@ -9,7 +9,7 @@ import java.util.Queue;
 public final class PendingReads {
   private record UnconfirmedRead(long term, long round, ReadCallback callback) {}
 
-  private record ConfirmedRead(long commitIndex, ReadCallback callback) {}
+  private record ConfirmedRead(long term, long commitIndex, ReadCallback callback) {}
 
   private final RaftReplica raft;
   private final Queue<UnconfirmedRead> unconfirmedReads = new ArrayDeque<>();
@@ -28,13 +28,11 @@ public final class PendingReads {
     // A callback may add a read, which waits for the next call.
     for (int remaining = unconfirmedReads.size(); remaining > 0; remaining--) {
       UnconfirmedRead read = unconfirmedReads.element();
-      if (read.round() == RaftReplica.NOT_ACCEPTED
-          || !raft.isLeader()
-          || read.term() != raft.getTerm()) {
+      if (read.round() == RaftReplica.NOT_ACCEPTED || !isLeaderOf(read.term())) {
         unconfirmedReads.remove().callback().onRead(false);
       } else if (read.round() <= raft.getConfirmedReadRound()) {
         unconfirmedReads.remove();
-        confirmedReads.add(new ConfirmedRead(raft.getCommitIndex(), read.callback()));
+        confirmedReads.add(new ConfirmedRead(read.term(), raft.getCommitIndex(), read.callback()));
       } else {
         return;
       }
@@ -43,8 +41,13 @@ public final class PendingReads {
 
   void serveReads(long appliedIndex) {
     while (!confirmedReads.isEmpty() && confirmedReads.element().commitIndex() <= appliedIndex) {
-      confirmedReads.remove().callback().onRead(true);
+      ConfirmedRead read = confirmedReads.remove();
+      read.callback().onRead(isLeaderOf(read.term()));
     }
+  }
+
+  private boolean isLeaderOf(long term) {
+    return raft.isLeader() && raft.getTerm() == term;
   }
 
   public void failReads() {

@@ -55,18 +55,32 @@ final class MarketPages {
       page.sendPage(query.afterSequence(), null);
     } else if (position != null) {
       page.sendPage(getHeadSequence(), appendBooks(page, position));
-    } else if (query.afterSequence() == Subscribe.FROM_NOW) {
-      pendingPageCount++;
-      replica.confirmRead(
-          confirmed -> finishTrades(page, confirmed ? getHeadSequence() : Subscribe.FROM_NOW));
     } else {
       pendingPageCount++;
-      long afterSequence =
-          Math.max(query.afterSequence(), state.getHistory().getDays().getArchivedSequence());
+      // Equal report sequences do not imply equal states: a halt or a band has no report.
+      replica.confirmRead(confirmed -> readTrades(page, confirmed));
+    }
+  }
+
+  private void readTrades(PageWriter page, boolean confirmed) {
+    long afterSequence = page.query.afterSequence();
+    if (stopped) {
+      return;
+    }
+    if (!confirmed) {
+      pendingPageCount--;
+      page.sendPage(afterSequence, null);
+    } else if (afterSequence == Subscribe.FROM_NOW) {
+      finishTrades(page, getHeadSequence());
+    } else {
+      long archivedSequence = state.getHistory().getDays().getArchivedSequence();
       state
           .getHistory()
           .getReader()
-          .readReports(afterSequence, page, sequence -> finishTrades(page, sequence));
+          .readReports(
+              Math.max(afterSequence, archivedSequence),
+              page,
+              sequence -> finishTrades(page, sequence));
     }
   }
 

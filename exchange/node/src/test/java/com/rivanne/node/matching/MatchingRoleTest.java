@@ -386,6 +386,7 @@ class MatchingRoleTest extends MatchingRoleFixture {
           new MarketMessage.Filter(0, instrumentIds).send(gateway.connection);
           new MarketMessage.PageQuery(0, 1, instrumentIds, 0, null).send(gateway.connection);
         });
+    runOnHost(matchingHost, () -> replica.pendingReads.forEach(read -> read.onRead(true)));
     assertThat(((MarketMessage.Page) gateway.marketMessages.getFirst()).nextPosition()).isNotNull();
 
     var listing = new Listing(2, List.of(new InstrumentConfig(1, "B", 1, 0)));
