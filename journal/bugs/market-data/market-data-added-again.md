@@ -26,4 +26,13 @@ old subscription arrived, and then the connection closed. The next connection de
 
 **Test.** `MarketDataTest.shouldNotResumeEndedSubscriptionAfterReconnect`, which got the trades from 127 on without the fix.
 
-**Unchanged.** An instrument that is added for the first time can still get trades from the shard's position before its snapshot.
+## An instrument that is added for the first time
+
+**Found.** By reading (a model). It got trades from the shard's position, which can precede its subscription by a whole outage.
+
+**Fix.** The rule that was rejected above: in the Java client, every added instrument's events start with its snapshot. The record of removals is gone.
+A binary client sets the position itself, and gets all selected trades after it, as the protocol says.
+
+**Test.** `MarketDataTest.shouldNotGiveANewInstrumentTheTradesBeforeItsSnapshot`.
+
+**Cost.** A lagging reader gets no trades of a new instrument until it has caught up.

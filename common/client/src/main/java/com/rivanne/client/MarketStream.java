@@ -22,9 +22,9 @@ final class MarketStream {
   private final MarketEvent view = new MarketEvent();
   private final BitSet[] instrumentIdsByShard;
   private final long[] reportSequences;
-  // The instruments that were removed and have had no snapshot since. The shard's position can
-  // precede trades of their earlier subscriptions, which the gateway sends before the snapshot.
-  private final BitSet[] removedIdsByShard;
+  // The instruments that have had no snapshot since they were added. The shard's position can
+  // precede their subscription, and the gateway sends the trades after it before the snapshot.
+  private final BitSet awaitedSnapshotIds = new BitSet();
   // By instrument ID, the heartbeat whose answer ends the events of the instrument's earlier
   // subscriptions.
   private long[] startHeartbeats = {};
@@ -44,7 +44,6 @@ final class MarketStream {
     this.link = link;
     this.listener = listener;
     instrumentIdsByShard = createEmptySets(shardCount);
-    removedIdsByShard = createEmptySets(shardCount);
     reportSequences = new long[shardCount];
   }
 
@@ -60,7 +59,6 @@ final class MarketStream {
         reportSequences[shard] = Subscribe.FROM_NOW;
       }
       if (!selections[shard].equals(instrumentIdsByShard[shard])) {
-        markRemovedInstruments(shard, selections[shard]);
         markAddedInstruments(shard, selections[shard]);
         instrumentIdsByShard[shard] = selections[shard];
         sendSubscription(shard);
@@ -129,16 +127,16 @@ final class MarketStream {
       int instrumentId = data.getEvent(index, view).getInstrumentId();
       if (instrumentIdsByShard[data.shard()].get(instrumentId)
           && (deferred ? deferredInstrumentIds.get(instrumentId) : hasStarted(instrumentId))) {
-        deliverEvent(removedIdsByShard[data.shard()], instrumentId);
+        deliverEvent(instrumentId);
       }
     }
   }
 
-  private void deliverEvent(BitSet removedIds, int instrumentId) {
+  private void deliverEvent(int instrumentId) {
     if (view.getKind() == MarketEvent.Kind.SNAPSHOT_START) {
-      removedIds.clear(instrumentId);
+      awaitedSnapshotIds.clear(instrumentId);
     }
-    if (!removedIds.get(instrumentId)) {
+    if (!awaitedSnapshotIds.get(instrumentId)) {
       listener.onMarketEvent(view);
     }
   }
@@ -148,12 +146,6 @@ final class MarketStream {
     return link.isHeartbeatAnswered(startHeartbeats[instrumentId]);
   }
 
-  private void markRemovedInstruments(int shard, BitSet selection) {
-    instrumentIdsByShard[shard].stream()
-        .filter(id -> !selection.get(id))
-        .forEach(removedIdsByShard[shard]::set);
-  }
-
   private void markAddedInstruments(int shard, BitSet selection) {
     if (selection.length() > startHeartbeats.length) {
       startHeartbeats = Arrays.copyOf(startHeartbeats, selection.length());
@@ -161,6 +153,7 @@ final class MarketStream {
     BitSet addedIds = (BitSet) selection.clone();
     addedIds.andNot(instrumentIdsByShard[shard]);
     deferredInstrumentIds.andNot(addedIds);
+    awaitedSnapshotIds.or(addedIds);
     if (!addedIds.isEmpty() && link.isLoggedOn()) {
       long heartbeatNumber = link.writeHeartbeat();
       addedIds.stream().forEach(id -> startHeartbeats[id] = heartbeatNumber);

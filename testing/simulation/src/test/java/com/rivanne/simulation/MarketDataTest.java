@@ -143,6 +143,27 @@ class MarketDataTest {
   }
 
   @Test
+  void shouldNotGiveANewInstrumentTheTradesBeforeItsSnapshot() {
+    String otherSymbol = "SIM" + cluster.getConfig().getShardCount();
+    subscribeTo(List.of(otherSymbol));
+    // The reader's position falls behind the trades.
+    readerHost.pauseProcess();
+    executeTrades(100);
+    List<SimulatedHost> gateways = listGateways();
+    gateways.forEach(SimulatedHost::pauseProcess);
+    gateways.forEach(
+        gateway -> run.simulator().getNetwork().resetConnections(readerHost.getHostId(), gateway.getHostId()));
+    readerHost.resumeProcess();
+    subscribeTo(List.of(SYMBOL, otherSymbol));
+    gateways.forEach(SimulatedHost::resumeProcess);
+    run.simulator().runFor(Duration.ofSeconds(10));
+    executeTrades(1);
+    run.simulator().runFor(Duration.ofSeconds(2));
+
+    assertThat(tradeSequences).containsExactly(101L);
+  }
+
+  @Test
   void shouldNotResumeEndedSubscriptionAfterReconnect() {
     resubscribeWhilePausedAndTrade();
     // The reader gets frames of the ended subscription, and none of the new one.
