@@ -20,3 +20,4 @@
 - [The gateway's own close counted as the client's disconnect](dismissed-sessions.md)
 - [The venue's retries of `credit_pending` used up the order rate](credit-retries-use-the-rate.md)
 - [A closed binary connection kept its input buffer](closed-connection-buffer.md)
+- [Clients of earlier releases got reasons that they could not decode](codes-of-later-releases.md)

@@ -137,7 +137,8 @@
 
   <!--
     docs/firms/results.md lists the reasons. A client of schema version 0 or 1 gets an older code instead of
-    each later one: 17 for 23, 5 for 24, 1 for 25, 20 for 26, 17 for 30, 68 for 71.
+    each later one: 9 for 22, 17 for 23, 5 for 24, 1 for 25, 20 for 26, 17 for 30, 68 for 71. Version 0 also
+    gets 1 for 21, and 112 for 41.
   -->
   <sbe:message name="Result" id="6" description="Gateway: the answer to one Request">
     <field name="sequence" id="1" type="int64"/>

@@ -21,24 +21,35 @@ public final class EarlierSchemas {
     return schemaVersion < AUCTIONS_SINCE_VERSION;
   }
 
-  /** Returns the nearest reason with the same status that every schema version has. */
-  public static Reason convertReason(Reason reason) {
+  /** Returns the nearest reason with the same status that {@code schemaVersion} has. */
+  public static Reason convertReason(Reason reason, int schemaVersion) {
+    if (!needsConversion(schemaVersion)) {
+      return reason;
+    }
     return switch (reason) {
       case MARKET_CLOSED, INSTRUMENT_DELISTED -> Reason.INSTRUMENT_HALTED;
       case NOT_ALLOWED_IN_PHASE -> Reason.CONFLICTING_OPTIONS;
       case NO_REFERENCE_PRICE -> Reason.INVALID_PRICE;
       case CREDIT_LIMIT -> Reason.FIRM_VALUE_LIMIT;
       case CREDIT_PENDING -> Reason.RATE_LIMITED;
+      case ORDER_ID_MISMATCH -> Reason.UNKNOWN_ORDER;
+      case PARTIALLY_EXECUTED -> Reason.TIMEOUT;
+      case PRICE_BAND -> schemaVersion == 0 ? Reason.INVALID_PRICE : reason;
+      // Version 0 has no other code that it reads as an unknown outcome.
+      case TRADING_DAY_REQUIRED -> schemaVersion == 0 ? Reason.TIMEOUT : reason;
       default -> reason;
     };
   }
 
-  public static QueryResult convertQueryResult(QueryResult result) {
+  public static QueryResult convertQueryResult(QueryResult result, int schemaVersion) {
+    if (!needsConversion(schemaVersion)) {
+      return result;
+    }
     return new QueryResult(
         result.queryId(),
-        convertReason(result.reason()),
+        convertReason(result.reason(), schemaVersion),
         result.matches().stream()
-            .map(match -> convertCauses(match).withReason(convertReason(match.reason())))
+            .map(match -> convertCauses(match).withReason(convertReason(match.reason(), schemaVersion)))
             .toList(),
         result.archivedDay(),
         result.listPosition(),

@@ -417,7 +417,7 @@ public final class Session {
   }
 
   public void sendResult(int shard, long sequence, Reason cause, long orderId, int tradingDay) {
-    Reason reason = hasEarlierSchema ? EarlierSchemas.convertReason(cause) : cause;
+    Reason reason = EarlierSchemas.convertReason(cause, getLogon().schemaVersion());
     boolean isPacked = acceptsPackedResults && PackedResults.canPack(sequence);
     if (isPacked && prepareBuffer()) {
       buffers.appendResult(slot, shard, sequence, reason, orderId, tradingDay);
@@ -491,7 +491,7 @@ public final class Session {
   public void sendQueryResult(QueryResult result) {
     sendDeferredUpdate();
     encoder.writeQueryResult(
-        beginFrame(), hasEarlierSchema ? EarlierSchemas.convertQueryResult(result) : result);
+        beginFrame(), EarlierSchemas.convertQueryResult(result, getLogon().schemaVersion()));
     connection.endFrame();
   }
 
