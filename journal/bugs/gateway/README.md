@@ -21,3 +21,4 @@
 - [The venue's retries of `credit_pending` used up the order rate](credit-retries-use-the-rate.md)
 - [A closed binary connection kept its input buffer](closed-connection-buffer.md)
 - [Clients of earlier releases got reasons that they could not decode](codes-of-later-releases.md)
+- [A gateway that was cut off from the ledger delivered no nets and no error](nets-behind-a-partition.md)

@@ -5,8 +5,11 @@ import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.ledger.LedgerPoller;
 import com.rivanne.gateway.limits.CredentialLimits;
+import com.rivanne.gateway.session.Session;
+import com.rivanne.gateway.session.SessionDrain;
 import com.rivanne.gateway.session.Subscription;
 import com.rivanne.protocol.FirmSet;
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.Subscribe;
 import com.rivanne.transport.DeferredTask;
@@ -22,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * others on a loop with up to 128 subscriptions. With more, the others are told with their progress
  * messages or, if they get none, once in {@code ceil(subscriptions / 128)} epochs. Nets, settled
  * epochs and progress messages are written with low priority.
+ *
+ * <p>If the shards' open epoch proves that the head's epoch has settled, and no ledger replica
+ * delivers it for 5 s, the subscribed sessions are sent to another gateway.
  */
 final class NetsFeed {
   // Cursors share a catch-up page if they are this close. Others take turns.
@@ -51,6 +58,9 @@ final class NetsFeed {
   private static final int IDLE_NOTICES_PER_EPOCH = 128;
 
   private static final int LEADER_POLL_INTERVAL_TICKS = 30;
+  private static final int MAX_STALLED_TICKS = 50;
+  private static final String STALLED_MESSAGE =
+      "this gateway cannot read settled epochs from the ledger; connect to another";
 
   private final LoopContext context;
   private final LedgerPoller headPoller;
@@ -73,6 +83,8 @@ final class NetsFeed {
   private @Nullable NetsPosition head;
   private long newestFilterVersion;
   private long tickCount;
+  private int stalledTickCount;
+  private boolean dismissing;
 
   NetsFeed(LoopContext context) {
     this.context = context;
@@ -140,6 +152,25 @@ final class NetsFeed {
     if (++tickCount % LEADER_POLL_INTERVAL_TICKS == 0) {
       leaderPoller.redirectToLeader(headPoller);
     }
+    if (isHeadSettled() && !dismissing && ++stalledTickCount >= MAX_STALLED_TICKS) {
+      dismissSessions();
+    }
+  }
+
+  /** A shard seals at most {@link Limits#MAX_LAG_EPOCHS} beyond the last settled epoch. */
+  private boolean isHeadSettled() {
+    long headEpoch = head == null ? context.epochs().getLowestOpenEpoch() : head.epoch();
+    return context.epochs().getHighestOpenEpoch() - 1 - Limits.MAX_LAG_EPOCHS >= headEpoch;
+  }
+
+  private void dismissSessions() {
+    stalledTickCount = 0;
+    dismissing = true;
+    List<Session> sessions =
+        Stream.concat(cursors.keySet().stream(), unresolved.stream())
+            .map(Subscription::getSession)
+            .toList();
+    new SessionDrain(context.loop(), sessions, STALLED_MESSAGE, () -> dismissing = false).runStep();
   }
 
   private void startHead(long settledEpoch) {
@@ -180,6 +211,7 @@ final class NetsFeed {
   }
 
   private void pollHead(NetsPosition from) {
+    stalledTickCount = 0;
     head = from;
     long coveredVersion = newestFilterVersion;
     headPoller.requestPage(

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * Sends a loop's sessions to other gateways. It asks a few at a time to leave, so that their
  * handshakes do not flood the other gateways, and closes those that stay. Loop-owned.
  */
-final class SessionDrain {
+public final class SessionDrain {
 
   private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MIN_SESSIONS_PER_STEP = 2;
@@ -28,7 +28,7 @@ final class SessionDrain {
   private final Runnable onDrained;
   private int stepCount;
 
-  SessionDrain(EventLoop loop, Collection<Session> sessions, String message, Runnable onDrained) {
+  public SessionDrain(EventLoop loop, Collection<Session> sessions, String message, Runnable onDrained) {
     this.message = message;
     this.loop = loop;
     this.onDrained = onDrained;
@@ -41,7 +41,7 @@ final class SessionDrain {
     unnotifiedSessions.clear();
   }
 
-  void runStep() {
+  public void runStep() {
     if (unnotifiedSessions.isEmpty() && deadlineBySession.isEmpty()) {
       onDrained.run();
       return;
