@@ -225,7 +225,8 @@ class ReplicaHostTest {
     cluster.runUntilStable();
     long term = cluster.getStatus(0).raft().term();
     cluster.hosts[0].pauseProcess();
-    cluster.runUntil(() -> cluster.machines[1].replica.isLeader() || cluster.machines[2].replica.isLeader());
+    cluster.runUntil(
+        () -> cluster.machines[1].replica.isLeader() || cluster.machines[2].replica.isLeader());
     cluster.hosts[0].resumeProcess();
     cluster.runUntil(() -> leader.replica.getTerm() > term);
 

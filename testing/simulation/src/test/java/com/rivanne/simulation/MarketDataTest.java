@@ -152,7 +152,10 @@ class MarketDataTest {
     List<SimulatedHost> gateways = listGateways();
     gateways.forEach(SimulatedHost::pauseProcess);
     gateways.forEach(
-        gateway -> run.simulator().getNetwork().resetConnections(readerHost.getHostId(), gateway.getHostId()));
+        gateway ->
+            run.simulator()
+                .getNetwork()
+                .resetConnections(readerHost.getHostId(), gateway.getHostId()));
     readerHost.resumeProcess();
     subscribeTo(List.of(SYMBOL, otherSymbol));
     gateways.forEach(SimulatedHost::resumeProcess);

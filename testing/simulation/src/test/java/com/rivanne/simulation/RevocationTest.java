@@ -45,6 +45,24 @@ class RevocationTest {
   }
 
   @Test
+  void shouldCallNoTokenInvalidWithoutReadingTheLedger() {
+    issueAndLogOn(Credential.forToken("other", "other", FirmSet.of(2)), "other");
+    scenario.partitionNodes(
+        scenario.cluster.getNodes(Role.GATEWAY), scenario.cluster.getNodes(Role.LEDGER));
+    scenario.awaitResult(operator.submitChange(new CredentialChange(DESK, false)));
+    Client valid = new Client("first");
+    Client invalid = new Client("never issued");
+
+    scenario.runFor(Duration.ofSeconds(8));
+    assertThat(valid.errorCodes).isEmpty();
+    assertThat(invalid.errorCodes).isEmpty();
+    scenario.run.simulator().getNetwork().healPartitions();
+
+    scenario.waitUntil(() -> valid.session.isLoggedOn() && invalid.session.isClosed());
+    assertThat(invalid.errorCodes).containsExactly(SessionError.Code.INVALID_CREDENTIAL);
+  }
+
+  @Test
   void shouldInformPausedGatewayAfterEveryShardHasRestarted() {
     Client client = issueAndLogOn(DESK, "first");
     List<SimulatedNode> gateways = scenario.cluster.getNodes(Role.GATEWAY);

@@ -49,7 +49,9 @@ public final class EarlierSchemas {
         result.queryId(),
         convertReason(result.reason(), schemaVersion),
         result.matches().stream()
-            .map(match -> convertCauses(match).withReason(convertReason(match.reason(), schemaVersion)))
+            .map(
+                match ->
+                    convertCauses(match).withReason(convertReason(match.reason(), schemaVersion)))
             .toList(),
         result.archivedDay(),
         result.listPosition(),

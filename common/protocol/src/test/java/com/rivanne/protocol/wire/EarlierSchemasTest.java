@@ -68,7 +68,8 @@ class EarlierSchemasTest {
 
   private static List<Integer> listReasonCodes(int lastRejection, int lastBusy, int... others) {
     IntStream ranges =
-        IntStream.concat(IntStream.rangeClosed(0, lastRejection), IntStream.rangeClosed(64, lastBusy));
+        IntStream.concat(
+            IntStream.rangeClosed(0, lastRejection), IntStream.rangeClosed(64, lastBusy));
     return IntStream.concat(ranges, IntStream.of(others)).boxed().toList();
   }
 }

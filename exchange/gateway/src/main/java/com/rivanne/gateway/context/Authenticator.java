@@ -36,15 +36,22 @@ public final class Authenticator {
   private final AtomicLong seenRoundCount = new AtomicLong();
   private volatile long coveredRoundCount;
 
+  // Reads of the ledger are numbered from 1 in the order of their starts.
+  private final AtomicLong startedReadNumber = new AtomicLong();
+  private final AtomicLong requestedReadNumber = new AtomicLong();
+  private volatile long appliedReadNumber;
+
   /** Creates an authenticator that is not ready until {@link #replaceCredentials} is called. */
   public Authenticator() {}
 
+  /** Creates an authenticator that has no ledger, so that its copy is always current. */
   public Authenticator(List<Credential> credentials) {
+    appliedReadNumber = Long.MAX_VALUE;
     replaceCredentials(credentials, Credential::name);
   }
 
   /** Makes {@code credentials} the only valid ones. Sessions of any other credential end. */
-  public void replaceCredentials(
+  public synchronized void replaceCredentials(
       List<Credential> credentials, Function<Credential, String> checkpointOwnerGetter) {
     Map<String, Credential> replacement = new HashMap<>();
     for (Credential credential : credentials) {
@@ -110,6 +117,37 @@ public final class Authenticator {
   /** Notes that a read is applied which began at {@code roundCount} seen rounds. */
   public void markRoundsCovered(long roundCount) {
     coveredRoundCount = roundCount;
+  }
+
+  /** Asks for a read of the ledger that begins after this call, and returns its number. */
+  long requestRead() {
+    long readNumber = startedReadNumber.get() + 1;
+    requestedReadNumber.accumulateAndGet(readNumber, Math::max);
+    return readNumber;
+  }
+
+  public boolean isReadRequested() {
+    return requestedReadNumber.get() > startedReadNumber.get();
+  }
+
+  /** Returns the number of a read of the ledger that begins after this call. */
+  public long startRead() {
+    return startedReadNumber.incrementAndGet();
+  }
+
+  public void markReadApplied(long readNumber) {
+    appliedReadNumber = readNumber;
+  }
+
+  /** Returns whether the copy is at least as new as the start of read {@code readNumber}. */
+  boolean isReadApplied(long readNumber) {
+    return appliedReadNumber >= readNumber;
+  }
+
+  /** Returns whether this gateway has seen the end of {@code token}. */
+  synchronized boolean isRevoked(String token) {
+    return checkpointOwnersByHash.containsKey(Credential.hashText(token))
+        && findCredential(token) == null;
   }
 
   /** Compares hashes only, so the time taken reveals nothing about a valid token. */

@@ -60,7 +60,7 @@ public final class CredentialPoller {
   private void onTick() {
     ledger.onTick();
     authenticator.setLedgerUnreachable(++ticksSinceResponse > UNREACHABLE_TICKS);
-    if (!authenticator.isReady()) {
+    if (!authenticator.isReady() || authenticator.isReadRequested()) {
       startReadIfIdle();
     }
   }
@@ -73,10 +73,11 @@ public final class CredentialPoller {
 
   private void startRead() {
     long roundCount = authenticator.getSeenRoundCount();
-    ledger.requestCredentials(copy, response -> onResponse(response, roundCount));
+    long readNumber = authenticator.startRead();
+    ledger.requestCredentials(copy, response -> onResponse(response, roundCount, readNumber));
   }
 
-  private void onResponse(CredentialsResponse response, long roundCount) {
+  private void onResponse(CredentialsResponse response, long roundCount, long readNumber) {
     ticksSinceResponse = 0;
     authenticator.setLedgerUnreachable(false);
     copy.applyResponse(response);
@@ -91,6 +92,7 @@ public final class CredentialPoller {
     }
     authenticator.replaceAccess(response.access());
     authenticator.markRoundsCovered(roundCount);
+    authenticator.markReadApplied(readNumber);
     if (!waitingOperators.isEmpty()) {
       List<Connection> operators = List.copyOf(waitingOperators);
       waitingOperators.clear();

@@ -28,7 +28,8 @@ public final class SessionDrain {
   private final Runnable onDrained;
   private int stepCount;
 
-  public SessionDrain(EventLoop loop, Collection<Session> sessions, String message, Runnable onDrained) {
+  public SessionDrain(
+      EventLoop loop, Collection<Session> sessions, String message, Runnable onDrained) {
     this.message = message;
     this.loop = loop;
     this.onDrained = onDrained;

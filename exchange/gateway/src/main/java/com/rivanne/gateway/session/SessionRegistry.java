@@ -2,6 +2,7 @@ package com.rivanne.gateway.session;
 
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.context.UnknownTokenCheck;
 import com.rivanne.gateway.limits.FairShare;
 import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.gateway.peer.Connectivity;
@@ -11,10 +12,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class SessionRegistry {
   private final LoopContext context;
   private final SessionTable table;
   private final SequencedSet<Session> pendingLogons = new LinkedHashSet<>();
+  private final Set<Session> unknownTokenSessions = new HashSet<>();
   private final SequencedSet<Session> sessions = new LinkedHashSet<>();
   private final Map<String, CredentialUsage> usageByTokenHash = new HashMap<>();
 
@@ -192,17 +196,34 @@ public final class SessionRegistry {
     }
   }
 
-  /** Returns the credential of {@code token}, or closes {@code session} and returns null. */
+  /** Returns the credential of {@code token}, or returns null and closes {@code session} soon. */
   public @Nullable Credential authenticateOrClose(Session session, String token) {
-    if (closeIfRefused(session)) {
+    if (closeIfRefused(session) || unknownTokenSessions.contains(session)) {
       return null;
     }
     Credential credential = context.authenticator().findCredential(token);
     if (credential == null) {
-      session.closeWithError(
-          SessionError.Code.INVALID_CREDENTIAL, "the token is not valid for this cluster");
+      unknownTokenSessions.add(session);
+      UnknownTokenCheck.startCheck(
+          context.loop(),
+          context.authenticator(),
+          token,
+          session::isClosed,
+          verdict -> refuseToken(session, verdict));
     }
     return credential;
+  }
+
+  private void refuseToken(Session session, UnknownTokenCheck.Verdict verdict) {
+    unknownTokenSessions.remove(session);
+    if (session.isClosed()) {
+      return;
+    }
+    session.closeWithError(
+        verdict == UnknownTokenCheck.Verdict.INVALID
+            ? SessionError.Code.INVALID_CREDENTIAL
+            : SessionError.Code.UNAVAILABLE,
+        verdict.getMessage());
   }
 
   /** Returns whether the gateway serves no client now, in which case {@code session} is closed. */

@@ -37,7 +37,8 @@ final class SettlementWatcher {
    * settled or ended after {@code maxWait}. Once {@code cancellation} completes, the result is
    * cancelled and the watcher keeps nothing of this call.
    */
-  CompletableFuture<CalendarResponse> awaitEpoch(long epoch, Duration maxWait, CompletableFuture<?> cancellation) {
+  CompletableFuture<CalendarResponse> awaitEpoch(
+      long epoch, Duration maxWait, CompletableFuture<?> cancellation) {
     CompletableFuture<CalendarResponse> result = new CompletableFuture<>();
     loop.execute(
         () -> {
@@ -61,14 +62,10 @@ final class SettlementWatcher {
     polling = true;
     polledWaiters.addAll(waiters);
     waiters.clear();
-    var _ =
-        ledger
-            .readCalendar()
-            .whenCompleteAsync(this::finishPoll, loop);
+    var _ = ledger.readCalendar().whenCompleteAsync(this::finishPoll, loop);
   }
 
-  private void finishPoll(
-      CalendarResponse response, @Nullable Throwable failure) {
+  private void finishPoll(CalendarResponse response, @Nullable Throwable failure) {
     for (Waiter waiter : polledWaiters) {
       if (failure != null) {
         waiter.result().completeExceptionally(failure);

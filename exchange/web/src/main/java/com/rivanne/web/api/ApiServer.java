@@ -5,6 +5,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.gateway.Gateway;
 import com.rivanne.gateway.context.Authenticator;
+import com.rivanne.gateway.context.UnknownTokenCheck;
 import com.rivanne.operator.ArchivedException;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
@@ -14,6 +15,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.netty.NettyEventLoops;
 import com.rivanne.transport.netty.NodeCredential;
+import com.rivanne.web.server.RequestScope;
 import com.rivanne.web.server.Router;
 import com.rivanne.web.server.ServerLimits;
 import com.rivanne.web.server.SharedResult;
@@ -133,13 +135,10 @@ public final class ApiServer {
     String token = getToken(request.authorization());
     Credential credential = authenticator.findCredential(token);
     if (credential == null) {
-      String problem =
-          token.isEmpty()
-              ? "expected the header 'Authorization: Bearer TOKEN'"
-              : "the token is not valid for this cluster";
-      return CompletableFuture.completedFuture(
-          WebResponse.ofError(HttpResponseStatus.UNAUTHORIZED, problem)
-              .withHeaders(Map.of("www-authenticate", "Bearer")));
+      return token.isEmpty()
+          ? CompletableFuture.completedFuture(
+              createUnauthorized("expected the header 'Authorization: Bearer TOKEN'"))
+          : refuseToken(token, request.scope());
     }
     Thread connectionThread = Thread.currentThread();
     return sessionPools
@@ -154,11 +153,35 @@ public final class ApiServer {
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)));
   }
 
+  private CompletableFuture<WebResponse> refuseToken(String token, RequestScope scope) {
+    CompletableFuture<UnknownTokenCheck.Verdict> result = new CompletableFuture<>();
+    UnknownTokenCheck.startCheck(
+        loops.getEventLoops().get(loops.getCurrentLoopIndex()),
+        authenticator,
+        token,
+        scope.getCancellation()::isDone,
+        result::complete);
+    return result.thenApply(
+        verdict ->
+            verdict == UnknownTokenCheck.Verdict.INVALID
+                ? createUnauthorized(verdict.getMessage())
+                : WebResponse.ofError(
+                    HttpResponseStatus.SERVICE_UNAVAILABLE, verdict.getMessage()));
+  }
+
+  private static WebResponse createUnauthorized(String problem) {
+    return WebResponse.ofError(HttpResponseStatus.UNAUTHORIZED, problem)
+        .withHeaders(Map.of("www-authenticate", "Bearer"));
+  }
+
   /** Fails an operation that works for one request on a thread that all credentials share. */
   private static WebResponse requireThread(Thread connectionThread, WebResponse response) {
     if (!Thread.currentThread().equals(connectionThread)) {
       throw new IllegalStateException(
-          "the response was created on " + Thread.currentThread().getName() + ", expected " + connectionThread.getName());
+          "the response was created on "
+              + Thread.currentThread().getName()
+              + ", expected "
+              + connectionThread.getName());
     }
     return response;
   }

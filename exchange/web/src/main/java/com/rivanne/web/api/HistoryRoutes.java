@@ -101,7 +101,8 @@ final class HistoryRoutes {
         .thenCompose(
             _ ->
                 fillReads.submitRead(
-                    caller.credential(), caller.requestScope(),
+                    caller.credential(),
+                    caller.requestScope(),
                     () -> seek.get().thenCompose(_ -> pager.readPage(collector))))
         .thenApply(
             _ ->
@@ -128,7 +129,8 @@ final class HistoryRoutes {
   private CompletableFuture<WebResponse> readStatement(Caller caller, Fields fields, int firm) {
     return statementReads
         .submitRead(
-            caller.credential(), caller.requestScope(),
+            caller.credential(),
+            caller.requestScope(),
             () ->
                 readStatementRange(fields)
                     .thenCompose(range -> new StatementReader(history).readStatement(firm, range)))

@@ -39,7 +39,10 @@ final class LiveOrderRoute {
     int firm = scope.firm();
     String symbol = scope.instrument().map(Instrument::symbol).orElse(null);
     return reads
-        .submitRead(caller.credential(), caller.requestScope(), () -> caller.client().listOrders(firm, symbol, MAX_ORDERS))
+        .submitRead(
+            caller.credential(),
+            caller.requestScope(),
+            () -> caller.client().listOrders(firm, symbol, MAX_ORDERS))
         .thenApply(
             list ->
                 WebResponse.ofJson(

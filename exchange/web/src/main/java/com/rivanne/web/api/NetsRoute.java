@@ -59,7 +59,9 @@ final class NetsRoute {
     CompletableFuture<Long> firstEpoch =
         fields.hasField("from_epoch")
             ? CompletableFuture.completedFuture(HistoryRoutes.parseFirstEpoch(fields, 1))
-            : reads.submitRead(caller.credential(), caller.requestScope(), history::readSettledRange).thenApply(range -> range.firstEpoch());
+            : reads
+                .submitRead(caller.credential(), caller.requestScope(), history::readSettledRange)
+                .thenApply(range -> range.firstEpoch());
     return firms
         .thenCombine(firstEpoch, (selected, first) -> createQuery(fields, options, selected, first))
         .thenCompose(query -> readBatch(caller, query, options.maxWait()))

@@ -57,11 +57,15 @@ public final class MonitoringRoutes {
     router.addRoute(
         "GET",
         "/health/live",
-        request -> report.awaitResult(request.scope()).thenApply(own -> createResponse(own.failure())));
+        request ->
+            report.awaitResult(request.scope()).thenApply(own -> createResponse(own.failure())));
     router.addRoute(
         "GET",
         "/health/ready",
-        request -> readiness.awaitResult(request.scope()).thenApply(own -> createResponse(findReadinessProblem(own))));
+        request ->
+            readiness
+                .awaitResult(request.scope())
+                .thenApply(own -> createResponse(findReadinessProblem(own))));
     return router;
   }
 

@@ -19,7 +19,8 @@ final class ChunkedSender {
   private final ChannelPromise result;
   private final ByteWriter piece = new ByteWriter();
 
-  ChunkedSender(ChannelHandlerContext context, Executor executor, BodyStream body, ChannelPromise result) {
+  ChunkedSender(
+      ChannelHandlerContext context, Executor executor, BodyStream body, ChannelPromise result) {
     this.executor = executor;
     this.context = context;
     this.body = body;

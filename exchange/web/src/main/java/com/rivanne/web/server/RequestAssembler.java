@@ -50,7 +50,10 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private boolean refused;
 
   RequestAssembler(
-      int maxBodyBytes, SharedPool<String> requestBuffers, ConnectionOwner connectionOwner, FairScheduler scheduler) {
+      int maxBodyBytes,
+      SharedPool<String> requestBuffers,
+      ConnectionOwner connectionOwner,
+      FairScheduler scheduler) {
     this.scheduler = scheduler;
     this.maxBodyBytes = maxBodyBytes;
     this.requestBuffers = requestBuffers;
@@ -154,11 +157,17 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       QueryStringDecoder uri =
           QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
       String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-      var scope = new RequestScope(scheduler.createExecutor(reservation.owner), reservation::acquireBytes);
+      var scope =
+          new RequestScope(scheduler.createExecutor(reservation.owner), reservation::acquireBytes);
       return new Exchange.Accepted(
           reservation.owner,
           new WebRequest(
-              request.method().name(), uri.rawPath(), uri.parameters(), authorization, bytes, scope),
+              request.method().name(),
+              uri.rawPath(),
+              uri.parameters(),
+              authorization,
+              bytes,
+              scope),
           request.protocolVersion(),
           HttpUtil.isKeepAlive(request),
           reservation::releaseBytes);

@@ -76,10 +76,14 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
             .executor()
             .scheduleWithFixedDelay(
                 () -> closeIfIdleOrRevoked(context), intervalNs, intervalNs, TimeUnit.NANOSECONDS);
-    context.channel().closeFuture().addListener(_ -> {
-      timer.cancel(false);
-      cancelRequests();
-    });
+    context
+        .channel()
+        .closeFuture()
+        .addListener(
+            _ -> {
+              timer.cancel(false);
+              cancelRequests();
+            });
   }
 
   private void cancelRequests() {
@@ -139,7 +143,8 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
       // The client closes, or the idle timeout does. Closing with unread input would reset the
       // connection, and the client could lose the response.
       case Exchange.Refused refused ->
-          writeResponse(context, context.executor(), refused.response(), HttpVersion.HTTP_1_1, false)
+          writeResponse(
+                  context, context.executor(), refused.response(), HttpVersion.HTTP_1_1, false)
               .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       case Exchange.Accepted accepted -> {
         running = accepted;
@@ -194,7 +199,12 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
     idleSinceNs = System.nanoTime();
     // The listener must not keep the request, whose buffers are released.
     String owner = exchange.owner();
-    writeResponse(context, exchange.request().scope().getExecutor(), response, exchange.version(), keepAlive)
+    writeResponse(
+            context,
+            exchange.request().scope().getExecutor(),
+            response,
+            exchange.version(),
+            keepAlive)
         .addListener(
             write -> {
               responseBuffers.addAmount(owner, -bodyBytes);

@@ -38,7 +38,9 @@ public final class CredentialChecker {
   public Logon startLogon(String token, int gatewayIndex) {
     boolean informed = informedGateways.getOrDefault(token, _ -> false).test(gatewayIndex);
     boolean revoked = revokedTokens.contains(token);
-    return new Logon(token, gatewayIndex, informed && !revoked, informed && revoked);
+    // Even a gateway that has missed a committed issue must not call the token invalid.
+    boolean committed = informedGateways.containsKey(token);
+    return new Logon(token, gatewayIndex, committed && !revoked, informed && revoked);
   }
 
   public void checkRefusal(Logon logon, SessionError error) {

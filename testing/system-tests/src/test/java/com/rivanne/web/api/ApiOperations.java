@@ -16,7 +16,11 @@ public final class ApiOperations {
   private final List<BiFunction<Caller, Fields, CompletableFuture<WebResponse>>> operations;
 
   public ApiOperations(RivanneClient client, OperatorSession peers, Gateway gateway) {
-    caller = new Caller(Credential.forToken("name", "token", client.getPermittedFirms()), client, new RequestScope(Runnable::run, _ -> {}));
+    caller =
+        new Caller(
+            Credential.forToken("name", "token", client.getPermittedFirms()),
+            client,
+            new RequestScope(Runnable::run, _ -> {}));
     HistoryRoutes history = new HistoryRoutes(peers, gateway);
     operations =
         List.of(
