@@ -33,7 +33,8 @@ final class ReadQueue {
   <T> CompletableFuture<T> submitRead(
       Credential credential, RequestScope scope, Supplier<CompletableFuture<T>> read) {
     CompletableFuture<Boolean> permit = acquirePermit(credential);
-    var _ = scope.getCancellation().thenRun(() -> cancelIfWaiting(permit));
+    var _ =
+        scope.getCancellation().thenRun(() -> cancelIfWaiting(new WaitingRead(credential, permit)));
     CompletableFuture<T> result = permit.thenCompose(_ -> runRead(credential, read));
     return scope.resumeAfter(result).whenComplete((_, _) -> uncountRead(credential));
   }
@@ -45,14 +46,14 @@ final class ReadQueue {
         .whenComplete((_, _) -> releasePermit(credential).forEach(next -> next.complete(true)));
   }
 
-  private void cancelIfWaiting(CompletableFuture<Boolean> permit) {
-    if (removeWaitingRead(permit)) {
-      permit.cancel(false);
+  private void cancelIfWaiting(WaitingRead read) {
+    if (removeWaitingRead(read)) {
+      read.permit().cancel(false);
     }
   }
 
-  private synchronized boolean removeWaitingRead(CompletableFuture<Boolean> permit) {
-    return waitingReads.removeIf(waiting -> waiting.permit().equals(permit));
+  private synchronized boolean removeWaitingRead(WaitingRead read) {
+    return waitingReads.remove(read);
   }
 
   private synchronized CompletableFuture<Boolean> acquirePermit(Credential credential) {
