@@ -1,7 +1,6 @@
 package com.rivanne.matching;
 
 import com.rivanne.cluster.control.PriceBand;
-import com.rivanne.matching.book.BookObserver;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.CancelCause;
@@ -80,21 +79,20 @@ final class BandGuard {
   /**
    * Moves the band after a request whose last fill had {@code price}. It stays if the request's
    * resting remainder would be through the moved band, where it would block the opposite side.
+   *
+   * @return whether the band has moved
    */
-  void followTrade(long price) {
+  boolean followTrade(long price) {
     if (!terms.followsTrades() || price == referencePrice) {
-      return;
+      return false;
     }
     long lower = terms.computeLowerPrice(price);
     long upper = terms.computeUpperPrice(price);
     if (isBlocked(Side.BUY, lower, upper) || isBlocked(Side.SELL, lower, upper)) {
-      return;
+      return false;
     }
     setReferencePrice(price);
-    BookObserver observer = book.getObserver();
-    if (observer != null) {
-      observer.onStateChange(book.getLevelChangeCount(), getState(TradingPhase.TRADING, null));
-    }
+    return true;
   }
 
   /** Returns whether the best order opposite to {@code side} is priced through the limits. */

@@ -43,6 +43,7 @@ final class MatchingEngine {
   private final CreditChecker creditChecker;
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private boolean scanLimitEnabled;
+  private boolean followsInterruptedTrades;
 
   private int openDay;
   private long sessionId;
@@ -80,6 +81,7 @@ final class MatchingEngine {
     exposures.setRules(rules);
     controls.setRules(rules);
     scanLimitEnabled = rules.hasVersion4Rules();
+    followsInterruptedTrades = rules.hasVersion6Rules();
   }
 
   /** Call before the requests of an entry, during which the open day cannot change. */
@@ -340,7 +342,7 @@ final class MatchingEngine {
   private boolean restRemainder(OrderRequest request, OrderBook book, long orderId, long quantity) {
     if (preview.isStoppedByRange(request, book)) {
       auctions.interruptTrading(markets.getMarket(request.getInstrumentId()));
-      banded = false;
+      banded &= followsInterruptedTrades;
     }
     int order;
     if (request.canRest()) {
@@ -365,9 +367,10 @@ final class MatchingEngine {
     CancelCause cause = resting ? CancelCause.NONE : CancelCause.UNFILLED;
     if (banded) {
       BandGuard band = Objects.requireNonNull(markets.findBand(request.getInstrumentId()));
-      cause = resting ? cause : band.findCancelCause(request);
-      if (traded) {
-        band.followTrade(markets.getBook(request.getInstrumentId()).getLastPrice());
+      OrderBook book = markets.getBook(request.getInstrumentId());
+      cause = resting || book.isCollecting() ? cause : band.findCancelCause(request);
+      if (traded && band.followTrade(book.getLastPrice())) {
+        markets.publishState(request.getInstrumentId());
       }
     }
     recorder.finishOrder(selfTrading ? CancelCause.SELF_TRADE : cause);

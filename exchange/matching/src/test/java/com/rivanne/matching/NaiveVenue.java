@@ -469,7 +469,8 @@ final class NaiveVenue {
     PriceBand band = bands.get(instrumentId);
     if (band != null && band.followsTrades()) {
       PriceBand moved = band.withReferencePrice(lastPrices.get(instrumentId));
-      if (incoming.status != OrderStatus.LIVE || !isPricedThrough(incoming.terms, moved)) {
+      boolean restsAtLimit = incoming.status == OrderStatus.LIVE && incoming.terms.getOrderType() == OrderType.LIMIT;
+ if (!restsAtLimit || !isPricedThrough(incoming.terms, moved)) {
         bands.put(instrumentId, moved);
       }
     }
@@ -550,7 +551,7 @@ final class NaiveVenue {
               ? CancelCause.UNFILLED
               : CancelCause.PRICE_BAND);
     }
-    if (order.filledQuantity > earlierFilledQuantity && market.auction == null) {
+    if (order.filledQuantity > earlierFilledQuantity) {
       moveBand(order);
     }
     restingOrders.removeIf(resting -> resting.status != OrderStatus.LIVE);
