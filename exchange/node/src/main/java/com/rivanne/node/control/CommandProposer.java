@@ -39,6 +39,10 @@ public final class CommandProposer {
   private final SplitBooker splits;
   private final Map<Long, PendingCommand> commandsByLogIndex = new LinkedHashMap<>();
   private final List<Requester> requestersAwaitingFence = new ArrayList<>();
+  private final List<PendingRead> readsAwaitingUncross = new ArrayList<>();
+  private boolean stopped;
+
+  private record PendingRead(Requester requester, ControlRequest request) {}
 
   private record PendingCommand(Requester requester, ShardCommand command) {}
 
@@ -60,6 +64,7 @@ public final class CommandProposer {
   public void onEntryApplied(long index, long entryTerm) {
     busts.onEntryApplied(index);
     splits.onEntryApplied(index);
+    answerWaitingReads();
     PendingCommand pending = commandsByLogIndex.isEmpty() ? null : commandsByLogIndex.remove(index);
     if (pending == null) {
       return;
@@ -79,6 +84,8 @@ public final class CommandProposer {
   public void stop() {
     busts.stop();
     splits.stop();
+    stopped = true;
+    answerWaitingReads();
     commandsByLogIndex
         .values()
         .forEach(pending -> ControlService.sendResponse(pending.requester(), NOT_LEADER));
@@ -92,9 +99,7 @@ public final class CommandProposer {
     if (!state.isConfigured()) {
       ControlService.sendResponse(requester, new Refusal("the shard is not configured yet"));
     } else if (command == null) {
-      replica.confirmRead(
-          confirmed ->
-              ControlService.sendResponse(requester, confirmed ? readState(request) : NOT_LEADER));
+      replica.confirmRead(confirmed -> answerRead(requester, request, confirmed));
     } else if ((command instanceof ChangeCommand
             || command instanceof AuctionCommand
             || command instanceof BustTrade)
@@ -141,6 +146,22 @@ public final class CommandProposer {
       requestersAwaitingFence.remove(requester);
       action.run();
     };
+  }
+
+  /** Between two steps of an uncross, the phases and prices are those of no point in the log. */
+  private void answerRead(Requester requester, ControlRequest request, boolean confirmed) {
+    if (confirmed && !stopped && state.getAuctions().isUncrossing()) {
+      readsAwaitingUncross.add(new PendingRead(requester, request));
+    } else {
+      ControlService.sendResponse(requester, confirmed && !stopped ? readState(request) : NOT_LEADER);
+    }
+  }
+
+  private void answerWaitingReads() {
+    while (!readsAwaitingUncross.isEmpty()) {
+      PendingRead read = readsAwaitingUncross.removeFirst();
+      ControlService.sendResponse(read.requester(), stopped ? NOT_LEADER : readState(read.request()));
+    }
   }
 
   private ControlResponse readState(ControlRequest request) {
