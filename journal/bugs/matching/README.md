@@ -2,6 +2,8 @@
 
 - [Empty books kept their memory until a restart](books-never-shrank.md)
 - [One credential could take all checkpoint slots and storage](checkpoint-bounds.md)
+- [The indication showed prices that no end would give](indication-counts-excluded-buys.md)
+- [A following band ignored the fills before a volatility auction](band-ignores-interrupted-fills.md)
 - [A halt or band that was confirmed and discarded](control-before-opening.md)
 - [A buy and a sell above the credit cap replaced each other's reservation](credit-reservation-livelock.md)
 - [A fill-or-kill order was killed although it could fill](deep-fill-or-kill.md)

@@ -3,15 +3,20 @@ package com.rivanne.matching;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.control.AuctionCommand;
+import com.rivanne.cluster.control.VolatilityRanges;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.matching.NaiveAuction.Interest;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.protocol.AuctionIndication;
 import com.rivanne.protocol.AuctionType;
+import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.Side;
+import com.rivanne.protocol.TradingPhase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +46,10 @@ class AuctionPriceTest {
     "75@0, 55@0, 2000, 2000, 55",
     "75@0, 55@0, 0, 0, 0",
     "45@2008, 45@2003, 0, 2006, 45",
-    "45@2002, 45@2003, 2000, 0, 0"
+    "45@2002, 45@2003, 2000, 0, 0",
+    "100@40000 1000000000000@0, 100@40000 10@10000000, 40000, 40000, 100",
+    "2000000@0 1000000000000@0, 2000000@82000 1@2000000000, 80000, 82000, 2000000",
+    "1000000000000@0, 55@0, 40000, 0, 0"
   })
   void shouldTradeTheExamples(
       String buys, String sells, long referenceTicks, long expectedTicks, long expectedVolume) {
@@ -79,10 +87,61 @@ class AuctionPriceTest {
     assertThat(tradingCount).isBetween(1500, 2900);
   }
 
+  @Test
+  void shouldAgreeWithTheNaiveRuleIfMarketBuysAreTooLarge() {
+    SplittableRandom random = new SplittableRandom(2);
+    TestShard shard = new TestShard();
+    int exclusionCount = 0;
+    for (int bookIndex = 0; bookIndex < 1500; bookIndex++) {
+      List<Interest> orders = new ArrayList<>();
+      for (int index = random.nextInt(2, 14); index > 0; index--) {
+        long price = TICK_SIZE * 10_000 * random.nextLong(1, 20);
+        Side side = Side.fromCode(random.nextInt(2));
+        long quantity = Limits.MAX_NOTIONAL / price;
+        boolean isMarketOrder = random.nextInt(side == Side.BUY ? 2 : 8) == 0;
+        orders.add(new Interest(side, isMarketOrder ? Prices.NONE : price, quantity));
+      }
+      long referencePrice = TICK_SIZE * 10_000 * random.nextLong(1, 20);
+      checkBook(shard, orders, referencePrice);
+      exclusionCount +=
+          orders.equals(NaiveAuction.selectParticipants(orders, referencePrice, TICK_SIZE)) ? 0 : 1;
+    }
+    assertThat(exclusionCount).isBetween(300, 1400);
+  }
+
+  @Test
+  void shouldNotExtendAnAuctionForAMarketBuyThatTakesNoPart() {
+    TestShard shard = new TestShard();
+    var ranges = new VolatilityRanges(200, 0, 5, 0);
+    shard.applyCommand(new AuctionCommand.SetRanges(List.of(0), ranges, 400_000));
+    shard.submitRequest(Requests.createSell("s1", 10, 410_000));
+    shard.submitRequest(Requests.createSell("s2", 10, 900_000));
+    shard.submitRequest(Requests.createBuy("b", 10, 410_000));
+    shard.submitRequest(Requests.createMarketBuy("m", Limits.MAX_QUANTITY));
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.AUCTION);
+
+    shard.advanceEpochs(7);
+
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.TRADING);
+  }
+
+  @Test
+  void shouldReplayTheCancellationOfEveryLargeMarketBuyUnderVersion5() {
+    TestShard shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    List<Interest> orders = new ArrayList<>(parseOrders(Side.BUY, "2000000@0 1000000000000@0"));
+    orders.addAll(parseOrders(Side.SELL, "2000000@82000 1@2000000000"));
+    collectOrders(shard, orders, 400_000);
+
+    assertThat(endAuction(shard))
+        .map(ExecutionReport::getCancelCause)
+        .containsExactly(CancelCause.UNFILLED, CancelCause.UNFILLED);
+  }
+
   /** Returns whether the book traded, and leaves it empty. */
-  private boolean checkBook(TestShard shard, List<Interest> orders, long referencePrice) {
+  private boolean checkBook(TestShard shard, List<Interest> allOrders, long referencePrice) {
+    List<Interest> orders = NaiveAuction.selectParticipants(allOrders, referencePrice, TICK_SIZE);
     long price = NaiveAuction.findPrice(orders, referencePrice, TICK_SIZE);
-    AuctionIndication indication = collectOrders(shard, orders, referencePrice);
+    AuctionIndication indication = collectOrders(shard, allOrders, referencePrice);
     assertThat(indication.getPrice()).as("%s at %d", orders, referencePrice).isEqualTo(price);
     List<ExecutionReport> reports = endAuction(shard);
     if (price != Prices.NONE) {

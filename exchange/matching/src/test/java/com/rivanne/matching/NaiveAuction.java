@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import java.util.List;
@@ -13,6 +14,23 @@ final class NaiveAuction {
     boolean acceptsPrice(long tradePrice) {
       return price == Prices.NONE || (side == Side.BUY ? price >= tradePrice : price <= tradePrice);
     }
+  }
+
+  /** Removes the largest market buys for as long as their value at the price is too large. */
+  static List<Interest> selectParticipants(
+      List<Interest> orders, long referencePrice, long tickSize) {
+    long quantity =
+        orders.stream()
+            .filter(order -> order.side() == Side.BUY && order.price() == Prices.NONE)
+            .mapToLong(Interest::quantity)
+            .max()
+            .orElse(0);
+    if (Limits.isValidNotional(findPrice(orders, referencePrice, tickSize), quantity)) {
+      return orders;
+    }
+    var largest = new Interest(Side.BUY, Prices.NONE, quantity);
+    return selectParticipants(
+        orders.stream().filter(order -> !order.equals(largest)).toList(), referencePrice, tickSize);
   }
 
   /** Returns {@link Prices#NONE} if nothing trades. */

@@ -5,9 +5,12 @@ import com.rivanne.protocol.AuctionIndication;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
 
-/** Applies the price rule of auctions to one book, in time linear in its crossed levels. */
+/**
+ * Applies the price rule of auctions to one book, in time linear in its crossed levels. Market buys whose total exceeds the largest value of a fill are visited too.
+ */
 final class AuctionPricer {
   private final OrderBook book;
   private final long referencePrice;
@@ -22,16 +25,73 @@ final class AuctionPricer {
   private long highestBuySurplusPrice;
   private long lowestSellSurplusPrice;
 
-  private AuctionPricer(OrderBook book, long referencePrice) {
+  /**
+   * What the end of an auction does.
+   *
+   * @param maxMarketBuyQuantity a larger market buy is cancelled first, and takes no part
+   */
+  record Outcome(AuctionIndication indication, long maxMarketBuyQuantity) {}
+
+  private AuctionPricer(OrderBook book, long referencePrice, long marketBuyQuantity) {
     this.book = book;
     this.referencePrice = referencePrice;
-    bids = new Depth(book, Side.BUY);
-    offers = new Depth(book, Side.SELL);
+    bids = new Depth(book, Side.BUY, marketBuyQuantity);
+    offers = new Depth(book, Side.SELL, book.getMarketQuantity(Side.SELL));
   }
 
-  /** {@code referencePrice} is on a tick, or {@link Prices#NONE}. */
-  static AuctionIndication computeIndication(OrderBook book, long referencePrice) {
-    AuctionPricer pricer = new AuctionPricer(book, referencePrice);
+  /**
+   * A limit buy bounds the value of its fills, but a market buy does not. So the largest market buys are excluded for as long as their value at the price is too large.
+   *
+   * @param referencePrice on a tick, or {@link Prices#NONE}
+   */
+  static Outcome computeOutcome(OrderBook book, long referencePrice) {
+    long buyQuantity = book.getMarketQuantity(Side.BUY);
+    var outcome = new Outcome(computeIndication(book, referencePrice, buyQuantity), Long.MAX_VALUE);
+    while (!Limits.isValidNotional(outcome.indication().getPrice(), buyQuantity)) {
+      long validQuantity = Limits.MAX_NOTIONAL / outcome.indication().getPrice();
+      long[] quantities = book.listMarketQuantities(Side.BUY, validQuantity, outcome.maxMarketBuyQuantity());
+      if (quantities.length == 0) {
+        break;
+      }
+      Arrays.sort(quantities);
+      // An exclusion never raises the price, so a binary search finds how many can stay.
+      int keptCount = 0;
+      for (int invalidCount = quantities.length; invalidCount - keptCount > 1; ) {
+        int count = (keptCount + invalidCount) / 2;
+        long largest = quantities[count - 1];
+        long price = new AuctionPricer(book, referencePrice, buyQuantity - sumAbove(quantities, largest)).selectPrice();
+        if (Limits.isValidNotional(price, largest)) {
+          keptCount = count;
+        } else {
+          invalidCount = count;
+        }
+      }
+      long maxQuantity = keptCount == 0 ? validQuantity : quantities[keptCount - 1];
+      buyQuantity -= sumAbove(quantities, maxQuantity);
+      outcome = new Outcome(computeIndication(book, referencePrice, buyQuantity), maxQuantity);
+    }
+    return outcome;
+  }
+
+  /**
+   * One round of the rule of cluster version 5. The indication still counts the buys that its price excludes.
+   */
+  static Outcome computeOutcomeOfVersion5(OrderBook book, long referencePrice) {
+    long buyQuantity = book.getMarketQuantity(Side.BUY);
+    AuctionIndication indication = computeIndication(book, referencePrice, buyQuantity);
+    long price = indication.getPrice();
+    return new Outcome(
+        indication,
+        Limits.isValidNotional(price, buyQuantity) ? Long.MAX_VALUE : Limits.MAX_NOTIONAL / price);
+  }
+
+  private static long sumAbove(long[] quantities, long maxQuantity) {
+    return Arrays.stream(quantities).filter(quantity -> quantity > maxQuantity).sum();
+  }
+
+  private static AuctionIndication computeIndication(
+      OrderBook book, long referencePrice, long marketBuyQuantity) {
+    AuctionPricer pricer = new AuctionPricer(book, referencePrice, marketBuyQuantity);
     long price = pricer.selectPrice();
     if (price != Prices.NONE) {
       return AuctionIndication.createAtPrice(
@@ -116,9 +176,9 @@ final class AuctionPricer {
     final long marketQuantity;
     private final Side side;
 
-    Depth(OrderBook book, Side side) {
+    Depth(OrderBook book, Side side, long marketQuantity) {
       this.side = side;
-      marketQuantity = book.getMarketQuantity(side);
+      this.marketQuantity = marketQuantity;
       boolean facesMarketOrder = book.getMarketQuantity(side.getOpposite()) > 0;
       book.visitLevels(
           side,

@@ -70,6 +70,7 @@ public final class Auctions {
   /** {@code scheduleSource} returns the shard's latest schedule of trading days. */
   public void enableVersion6(Supplier<DaySchedule> scheduleSource) {
     daySchedule = scheduleSource;
+    uncrosser.enableVersion6();
   }
 
   /** Returns what the shard has applied of the ledger's announcements. */

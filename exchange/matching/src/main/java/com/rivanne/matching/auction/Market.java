@@ -119,7 +119,11 @@ public final class Market {
 
   /** Returns what the running auction would do if it ended now. */
   public AuctionIndication computeIndication() {
-    return AuctionPricer.computeIndication(book, prices.getReferencePrice());
+    return computeOutcome().indication();
+  }
+
+  AuctionPricer.Outcome computeOutcome() {
+    return AuctionPricer.computeOutcome(book, prices.getReferencePrice());
   }
 
   /** Takes a fill, whose bust is in {@code busts}, out of the closing price. */

@@ -6,7 +6,6 @@ import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.book.OrderBook;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.AuctionIndication;
-import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import java.util.ArrayDeque;
@@ -36,12 +35,17 @@ final class Uncrosser {
   // Each does a bounded part of its work, and returns whether it is complete.
   private final Deque<BooleanSupplier> tasks = new ArrayDeque<>();
   private int remainingWork;
+  private boolean hasVersion6Rules;
 
   Uncrosser(OrderStore orders, ShardHistory history, AuctionClock clock, AuctionEffects effects) {
     this.orders = orders;
     this.history = history;
     this.clock = clock;
     this.effects = effects;
+  }
+
+  void enableVersion6() {
+    hasVersion6Rules = true;
   }
 
   boolean hasTasks() {
@@ -107,14 +111,18 @@ final class Uncrosser {
     boolean runStep() {
       if (result == null) {
         remainingWork -= WORK_PER_PRICE;
-        result = market.computeIndication();
+        AuctionPricer.Outcome outcome =
+            hasVersion6Rules
+                ? market.computeOutcome()
+                : AuctionPricer.computeOutcomeOfVersion5(book, market.getPrices().getReferencePrice());
+        result = outcome.indication();
         remainingVolume = result.getVolume();
-        valueScan = createValueScan(result.getPrice());
+        valueScan = createValueScan(outcome.maxMarketBuyQuantity());
         return extendAuction(result.getPrice());
       }
       if (valueScan != null) {
         if (valueScan.runStep()) {
-          result = valueScan.hasCancelled ? null : result;
+          result = valueScan.hasCancelled && !hasVersion6Rules ? null : result;
           valueScan = null;
         }
         return false;
@@ -134,16 +142,15 @@ final class Uncrosser {
       }
     }
 
-    /** A limit buy bounds the value of its fills. A market buy that is too large takes no part. */
-    private @Nullable Scan createValueScan(long price) {
-      return Limits.isValidNotional(price, book.getMarketQuantity(Side.BUY))
+    private @Nullable Scan createValueScan(long maxMarketBuyQuantity) {
+      return book.getMarketQuantity(Side.BUY) <= maxMarketBuyQuantity
           ? null
           : new Scan(
               market,
               /* includesLimitOrders= */ false,
               order ->
                   orders.getSide(order) == Side.BUY
-                      && !Limits.isValidNotional(price, orders.getRemainingQuantity(order)));
+                      && orders.getRemainingQuantity(order) > maxMarketBuyQuantity);
     }
 
     private boolean extendAuction(long price) {

@@ -8,6 +8,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,6 +171,15 @@ public final class OrderBook extends PriceLevels {
   /** Returns the remaining quantity of the market orders of {@code side}. */
   public long getMarketQuantity(Side side) {
     return marketOrders[side.getCode()].getQuantity();
+  }
+
+  /** Returns the market orders' remaining quantities above {@code lower}, through {@code upper}. */
+  public long[] listMarketQuantities(Side side, long lower, long upper) {
+    return IntStream.iterate(
+            marketOrders[side.getCode()].getHead(), order -> order != NONE, orders::getNext)
+        .mapToLong(orders::getRemainingQuantity)
+        .filter(quantity -> quantity > lower && quantity <= upper)
+        .toArray();
   }
 
   /** Returns the best limit price of {@code side}, or {@link Prices#NONE}. */
