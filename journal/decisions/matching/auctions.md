@@ -91,6 +91,5 @@ None of them found a bug in the shard. Eleven mutants show that these checks can
 
 - `record` sets no ranges, because reports do not show when a volatility auction starts. The simulation accepts any reference price that an uncross can have had; only the naive venue knows it exactly.
 - `audit` recomputes auction fills as any others. Closing prices are compared with the fills only in an archive.
-- The first close after an upgrade can give a trade of an earlier day as `last_trade`.
 - Time without a leader counts, so an auction can end soon after an outage or a restore, before firms have reconnected.
 - Pricing one book does not yield. It takes time in proportion to the crossed levels.

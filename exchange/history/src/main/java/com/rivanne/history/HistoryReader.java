@@ -368,6 +368,12 @@ public final class HistoryReader {
         () -> continueSearch(search, callback));
   }
 
+  /** Returns a scan that starts at the end of {@code lastDay}, or of the open day. */
+  public BackwardFillScan createBackwardScan(int lastDay, BackwardFillScan.Visitor visitor) {
+    return new BackwardFillScan(
+        workers, log, days.getDayEnds(), config.maxWorkerScanBlockCount(), lastDay, visitor);
+  }
+
   /** Digests one page of the event log. */
   public void computeDigest(DigestRequest request, Consumer<DigestPage> callback) {
     DigestScan scan = new DigestScan(request);

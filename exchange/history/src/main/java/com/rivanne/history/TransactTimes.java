@@ -86,6 +86,11 @@ public final class TransactTimes {
         new TransactTimeBounds(bounds.closes(), openDay, openDay == 1 ? 0 : boundUs, boundUs));
   }
 
+  /** Returns the day that was open when cluster version 5 started, or 0 if no event precedes it. */
+  public int getUpgradeDay() {
+    return bounds.upgradeDay();
+  }
+
   /** Bounds the values of the days before that of the upgrade, if that is {@code day}. */
   public void limitBoundBefore(int day, long openTimeUs) {
     if (day == bounds.upgradeDay()) {

@@ -24,6 +24,8 @@ import com.rivanne.protocol.Side;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Changes a shard's instruments between trading days, each with an empty book and before its first
@@ -41,7 +44,7 @@ import java.util.function.Predicate;
  *
  * <p>A shard has no positions. So a split halts its instrument, which makes them constant, and the
  * leader reads them from the ledger and logs a {@link BookSplit}. That one entry moves the shares,
- * scales the prices and ends the halt.
+ * scales the prices, applies the changes that have waited for it, and ends the halt.
  */
 public final class InstrumentChanges {
   private final Markets markets;
@@ -58,6 +61,8 @@ public final class InstrumentChanges {
   private boolean deferred;
   // The latest day whose changes have been deferred, or 0. Derived from the open day.
   private int deferredDay;
+  // Whether a change waits for the instrument's earlier split.
+  private boolean waitsForSplits;
 
   /** {@code failureListener} gets the ID of each instrument whose split has failed. */
   InstrumentChanges(
@@ -78,6 +83,15 @@ public final class InstrumentChanges {
    */
   public List<ChangeRecord> getDueSplits() {
     return deferred ? List.of() : dueSplits;
+  }
+
+  void enableVersion6() {
+    waitsForSplits = true;
+    updateDueSplits();
+  }
+
+  List<ChangeRecord> getRecords() {
+    return Collections.unmodifiableList(records);
   }
 
   public long getTickChangeCount() {
@@ -120,11 +134,46 @@ public final class InstrumentChanges {
       if (record.state() == State.SCHEDULED
           && record.change().day() <= day
           && !isDelisted(record)) {
-        records.set(index, record.withState(startChange(record), epochs.getOpenEpoch()));
+        State state = waitsForSplits ? State.ADJUSTING : startChange(record);
+        records.set(index, record.withState(state, epochs.getOpenEpoch()));
+      }
+    }
+    applyWaitingChanges();
+  }
+
+  /** Applies each instrument's adjusting changes up to its next split, which halts it. */
+  private void applyWaitingChanges() {
+    BitSet splittingIds = new BitSet();
+    // Under cluster version 5 a delisting overtook an earlier split, which must still complete.
+    BitSet delistedIds = new BitSet();
+    for (int index : listAdjustingIndexes()) {
+      ChangeRecord record = records.get(index);
+      if (waitsForSplits && !splittingIds.get(record.instrumentId())) {
+        State state =
+            delistedIds.get(record.instrumentId()) ? State.WITHDRAWN : startChange(record);
+        if (record.change().terms() instanceof Delisting) {
+          delistedIds.set(record.instrumentId());
+        }
+        if (state == State.ADJUSTING) {
+          splittingIds.set(record.instrumentId());
+        } else {
+          records.set(index, record.withState(state, epochs.getOpenEpoch()));
+        }
       }
     }
     withdrawScheduledChanges(this::isDelisted);
     updateDueSplits();
+  }
+
+  /** Returns the indexes of the adjusting records, in the order in which they apply. */
+  private List<Integer> listAdjustingIndexes() {
+    return IntStream.range(0, records.size())
+        .filter(index -> records.get(index).state() == State.ADJUSTING)
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(
+                index -> waitsForSplits ? records.get(index).change().day() : 0))
+        .toList();
   }
 
   /**
@@ -259,7 +308,7 @@ public final class InstrumentChanges {
             record.state() == State.ADJUSTING && record.instrumentId() == instrumentId
                 ? record.withState(State.ADJUSTING, epoch)
                 : record);
-    updateDueSplits();
+    applyWaitingChanges();
     return 0;
   }
 
@@ -287,8 +336,8 @@ public final class InstrumentChanges {
 
   private void updateDueSplits() {
     Map<Integer, ChangeRecord> firstByInstrument = new LinkedHashMap<>();
-    records.stream()
-        .filter(record -> record.state() == State.ADJUSTING)
+    listAdjustingIndexes().stream()
+        .map(records::get)
         .forEach(record -> firstByInstrument.putIfAbsent(record.instrumentId(), record));
     dueSplits = List.copyOf(firstByInstrument.values());
     BitSet haltedIds = new BitSet();

@@ -72,17 +72,26 @@ final class ShardComponents {
     if (rules.hasVersion6Rules()) {
       auctions.enableVersion6(days::getSchedule);
       days.enableVersion6();
+      commands.getChanges().enableVersion6();
     }
   }
 
-  /** Applies the entry after which {@code clusterVersion} holds, unless a higher one does. */
-  void raiseVersion(int clusterVersion) {
+  /**
+   * Applies the entry after which {@code clusterVersion} holds, unless a higher one does. Returns
+   * false to suspend the entry.
+   */
+  boolean raiseVersion(int clusterVersion) {
     ShardRules previousRules = rules;
-    setClusterVersion(Math.max(clusterVersion, previousRules.clusterVersion()));
-
     if (!previousRules.hasVersion2State()) {
       commands.getBands().clearLastPrices();
     }
+    if (!previousRules.hasVersion6Rules()
+        && ShardRules.forVersion(clusterVersion).hasVersion6Rules()
+        && !auctions.rebuildLegacyPrices(findUpgradeDay(), commands.getChanges().getRecords())) {
+      return false;
+    }
+    setClusterVersion(Math.max(clusterVersion, previousRules.clusterVersion()));
+
     if (rules.hasVersion2State()) {
       history.enableVersion2();
     }
@@ -93,6 +102,16 @@ final class ShardComponents {
       transactTimes.startAfterUpgrade(days.getOpenDay(), history.getTimeUs());
       engine.getExposures().startAfterUpgrade(epochs.getOpenEpoch());
     }
+    return true;
+  }
+
+  /**
+   * Returns the day on which cluster version 5 starts or has started, or 0 if no event precedes it.
+   */
+  private int findUpgradeDay() {
+    return rules.hasLegacyAdmission() && history.getLastSequence() > 0
+        ? days.getOpenDay()
+        : history.getDays().getTransactTimes().getUpgradeDay();
   }
 
   /** Applies a seal, and ends the auctions that are due. Returns false to suspend the entry. */

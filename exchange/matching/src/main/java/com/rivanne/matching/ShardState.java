@@ -210,16 +210,18 @@ public final class ShardState {
   /** As above. A suspended entry must stay at its position in its array. */
   public boolean applyEntry(ByteReader entry, ResultListener results) {
     shard.history.advanceTime(ShardEntries.readTime(entry));
-    TransactTimes transactTimes = shard.history.getDays().getTransactTimes();
-    transactTimes.limitUpgradeBounds(shard.history.getTimeUs());
+    shard.history.getDays().getTransactTimes().limitUpgradeBounds(shard.history.getTimeUs());
     ShardEntries.readVerdicts(entry, verdicts);
     ShardEntries.Type type = ShardEntries.readType(entry);
     switch (type) {
       case VERDICTS, TIME, CONFIRMED_TIME ->
           throw new MalformedDataException("entry repeats its time or verdicts");
       case CONFIGURE -> shard.markets.applyConfig(ShardConfig.readFrom(entry));
-      case RAISE_VERSION -> shard.raiseVersion(entry.readVarInt());
-      case RAISE_VERSION_WITH_KEY -> raiseVersionWithKey(entry, transactTimes);
+      case RAISE_VERSION, RAISE_VERSION_WITH_KEY -> {
+        if (!raiseVersion(entry, type != ShardEntries.Type.RAISE_VERSION)) {
+          return false;
+        }
+      }
       case REQUIRE_SEAL -> {
         if (!shard.days.requireSeal(entry.readVarLong())) {
           return false;
@@ -323,12 +325,18 @@ public final class ShardState {
     entry.skipBytes(Long.BYTES);
   }
 
-  private void raiseVersionWithKey(ByteReader entry, TransactTimes transactTimes) {
-    shard.raiseVersion(entry.readVarInt());
-    shard.history.setHashKey(HashKey.readFrom(entry));
-    if (entry.hasRemaining()) {
-      transactTimes.limitBoundBefore(entry.readVarInt(), entry.readVarLong());
+  private boolean raiseVersion(ByteReader entry, boolean hasKey) {
+    if (!shard.raiseVersion(entry.readVarInt())) {
+      return false;
     }
+    if (hasKey) {
+      shard.history.setHashKey(HashKey.readFrom(entry));
+      if (entry.hasRemaining()) {
+        TransactTimes transactTimes = shard.history.getDays().getTransactTimes();
+        transactTimes.limitBoundBefore(entry.readVarInt(), entry.readVarLong());
+      }
+    }
+    return true;
   }
 
   private void extendDigest() {

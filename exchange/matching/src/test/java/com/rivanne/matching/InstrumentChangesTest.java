@@ -20,19 +20,25 @@ import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.control.ShardChanges;
 import com.rivanne.cluster.control.ShardCommand.SetBand;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.TradingPhase;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InstrumentChangesTest {
   private static final List<Integer> IDS = List.of(0);
   private static final Split THREE_FOR_TWO = new Split(3, 2, 5);
   private static final List<Transfer> TRANSFERS = List.of(new Transfer(1, 2), new Transfer(2, -2));
 
-  private final TestShard shard = new TestShard();
+  private TestShard shard = new TestShard();
   private int orderCount;
 
   @Test
@@ -177,6 +183,95 @@ class InstrumentChangesTest {
     assertThat(submitBuy(1_000)).isEqualTo(Reason.INSTRUMENT_HALTED);
     shard.applyCommand(new SetHalted(IDS, false));
     assertThat(submitBuy(1_000)).isEqualTo(Reason.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 24900", "5, 20000"})
+  void shouldRoundToANewTickOnlyAfterAnEarlierSplit(int clusterVersion, long expectedPrice) {
+    shard = new TestShard(1, ShardLimits.DEFAULT, clusterVersion);
+    addTrade(249);
+    shard.applyCommand(new SetBand(IDS, new PriceBand(249, 1_000, false)));
+    submitChange("s", 2, new Split(1, 100, 5));
+    submitChange("t", 2, new TickChange(100));
+    shard.closeDay(1, 1);
+    shard.restartFromSnapshot();
+    shard.applyCommand(new WithdrawChange(IDS, "t"));
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.LATEST));
+
+    shard.applyCommand(new BookSplit(getDueSplit(), TRANSFERS));
+
+    assertThat(listStates()).containsExactly(State.APPLIED, State.APPLIED);
+    assertThat(shard.getStatus(0).referencePrice()).isEqualTo(expectedPrice);
+    assertThat(getBandReference()).isEqualTo(expectedPrice);
+    assertThat(submitBuy(expectedPrice)).isEqualTo(Reason.NONE);
+  }
+
+  @Test
+  void shouldCompleteASplitBeforeALaterDelisting() {
+    submitChange("s", 2, THREE_FOR_TWO);
+    submitChange("d", 2, new Delisting());
+    submitChange("t", 2, new TickChange(5));
+    submitChange("later-day", 3, new TickChange(5));
+    shard.closeDay(1, 1);
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.HALTED);
+
+    shard.applyCommand(new BookSplit(getDueSplit(), null));
+
+    assertThat(listStates())
+        .containsExactly(State.FAILED, State.APPLIED, State.WITHDRAWN, State.WITHDRAWN);
+    assertThat(shard.getStatus(0).phase()).isEqualTo(TradingPhase.DELISTED);
+  }
+
+  /** The splits are booked at random times, also after later days have closed. */
+  @Test
+  void shouldApplyRandomChangesByDayAndThenByCommand() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int runIndex = 0; runIndex < 200; runIndex++) {
+      shard = new TestShard();
+      long price = random.nextLong(1_000, 100_000);
+      addTrade(price);
+      List<InstrumentChange> changes = new ArrayList<>();
+      for (int index = 0; index < 5; index++) {
+        InstrumentChange.Terms terms =
+            random.nextBoolean()
+                ? new TickChange(random.nextLong(1, 500))
+                : new Split(random.nextInt(1, 4), random.nextInt(4, 8), 5);
+        changes.add(new InstrumentChange("c" + index, random.nextInt(2, 4), terms));
+        shard.applyCommand(new SubmitChange(IDS, changes.getLast()));
+      }
+      shard.closeDay(1, 1);
+      bookSplits(random.nextInt(3));
+      shard.closeDay(2, 1);
+      shard.restartFromSnapshot();
+      bookSplits(changes.size());
+
+      assertThat(listStates()).containsOnly(State.APPLIED);
+      assertThat(shard.getStatus(0).referencePrice())
+          .as("%s from %d", changes, price)
+          .isEqualTo(computePriceAfterChanges(price, changes));
+    }
+  }
+
+  private static long computePriceAfterChanges(long startPrice, List<InstrumentChange> changes) {
+    long price = startPrice;
+    long tickSize = 1;
+    for (InstrumentChange change :
+        changes.stream().sorted(Comparator.comparingInt(InstrumentChange::day)).toList()) {
+      tickSize = change.terms() instanceof TickChange tick ? tick.tickSize() : tickSize;
+      double tickCount =
+          change.terms() instanceof Split split
+              ? (double) (price * split.oldShares()) / (split.newShares() * tickSize)
+              : (double) price / tickSize;
+      price = Math.round(tickCount) * tickSize;
+    }
+    return price;
+  }
+
+  private void bookSplits(int maxCount) {
+    InstrumentChanges changes = shard.getState().getCommands().getChanges();
+    for (int index = 0; index < maxCount && !changes.getDueSplits().isEmpty(); index++) {
+      shard.applyCommand(new BookSplit(getDueSplit(), TRANSFERS));
+    }
   }
 
   private void submitChange(String id, int day, InstrumentChange.Terms terms) {

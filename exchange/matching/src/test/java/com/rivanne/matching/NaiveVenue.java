@@ -469,8 +469,9 @@ final class NaiveVenue {
     PriceBand band = bands.get(instrumentId);
     if (band != null && band.followsTrades()) {
       PriceBand moved = band.withReferencePrice(lastPrices.get(instrumentId));
-      boolean restsAtLimit = incoming.status == OrderStatus.LIVE && incoming.terms.getOrderType() == OrderType.LIMIT;
- if (!restsAtLimit || !isPricedThrough(incoming.terms, moved)) {
+      boolean restsAtLimit =
+          incoming.status == OrderStatus.LIVE && incoming.terms.getOrderType() == OrderType.LIMIT;
+      if (!restsAtLimit || !isPricedThrough(incoming.terms, moved)) {
         bands.put(instrumentId, moved);
       }
     }

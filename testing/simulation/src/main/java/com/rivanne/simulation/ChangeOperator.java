@@ -14,8 +14,10 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.simulation.history.Restriction;
 import com.rivanne.simulation.history.Restriction.Period;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,10 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Submits one tick change, split or delisting after another through the faults of a run, and
- * withdraws one whose day does not come in time. It repeats each command until it has an answer.
+ * withdraws one whose day does not come in time. Some follow a split of the same instrument and
+ * day. It repeats each command until it has an answer.
  */
 final class ChangeOperator {
   private static final int RUN_PERCENT = 60;
+  private static final int PRECEDING_SPLIT_PERCENT = 30;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   // Each divides the usual tick, which the other operators' prices keep to.
   private static final List<Long> TICK_SIZES = List.of(1L, 1L, 20L, SimulatedCluster.TICK_SIZE);
@@ -93,7 +97,8 @@ final class ChangeOperator {
   private final class Episode {
     private final InstrumentConfig instrument;
     private final ControlClient shard;
-    private final String changeId = "c" + ++changeCount;
+    // In the order of their commands, until their final states.
+    private final Queue<String> pendingIds = new ArrayDeque<>();
     private final long startTimeNs = run.getTimeNs();
     private final long deadlineNs = startTimeNs + choices.drawDuration(1000, 8000).toNanos();
     private @Nullable ShardChanges latestChanges;
@@ -107,12 +112,21 @@ final class ChangeOperator {
       readChanges(
           current -> {
             int day = current.openDay() + (choices.drawPercent(60) ? 1 : 0);
-            var change = new InstrumentChange(changeId, day, drawTerms());
-            run.traceEvent("operator submits " + change + " for instrument " + instrument.id());
-            run.repeatCommand(
-                () -> ignoreRefusal(client.submitChange(List.of(instrument), change)),
-                this::awaitFinalState);
+            Runnable submission = () -> submitChange(day, drawTerms(), this::awaitFinalState);
+            if (choices.drawPercent(PRECEDING_SPLIT_PERCENT)) {
+              submitChange(day, drawSplit(), submission);
+            } else {
+              submission.run();
+            }
           });
+    }
+
+    private void submitChange(int day, InstrumentChange.Terms terms, Runnable continuation) {
+      var change = new InstrumentChange("c" + ++changeCount, day, terms);
+      pendingIds.add(change.id());
+      run.traceEvent("operator submits " + change + " for instrument " + instrument.id());
+      run.repeatCommand(
+          () -> ignoreRefusal(client.submitChange(List.of(instrument), change)), continuation);
     }
 
     /** The first instrument of each shard gets the last orders of a run, so it stays listed. */
@@ -120,9 +134,10 @@ final class ChangeOperator {
       if (instrument.id() >= cluster.getConfig().getShardCount() && choices.drawPercent(30)) {
         return new Delisting();
       }
-      if (choices.drawPercent(35)) {
-        return new TickChange(choices.pickOne(TICK_SIZES));
-      }
+      return choices.drawPercent(35) ? new TickChange(choices.pickOne(TICK_SIZES)) : drawSplit();
+    }
+
+    private Split drawSplit() {
       int newShares = choices.drawInt(1, 7);
       return new Split(
           newShares,
@@ -131,6 +146,7 @@ final class ChangeOperator {
     }
 
     private void awaitFinalState() {
+      String changeId = pendingIds.element();
       readChanges(
           current -> {
             ChangeRecord record = current.selectRecords(changeId).get(instrument.id());
@@ -154,6 +170,11 @@ final class ChangeOperator {
         recordAppliedChange(record);
       } else {
         run.coverage().countEvent("change " + (record == null ? "refused" : record.state()));
+      }
+      pendingIds.remove();
+      if (!pendingIds.isEmpty()) {
+        awaitFinalState();
+        return;
       }
       if (record == null || !record.isAppliedDelisting()) {
         reservedInstrumentIds.remove(instrument.id());

@@ -75,7 +75,7 @@ final class ClosingPriceAudit {
     }
     return switch (close.source()) {
       case AUCTION -> hasAuctionAtClosingPrice[instrumentId];
-      // At the first close after an upgrade, the last trade can be of an earlier day.
+      // Release 0.4.0 archived an earlier day's last trade as that of the day of its upgrade.
       case LAST_TRADE ->
           (!hasTraded && !hasBust[instrumentId]) || lastPrices[instrumentId] == close.price();
       case PREVIOUS_CLOSE -> !hasTraded;

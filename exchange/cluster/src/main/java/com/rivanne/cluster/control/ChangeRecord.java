@@ -14,7 +14,10 @@ public record ChangeRecord(int instrumentId, InstrumentChange change, State stat
   /** The ordinal is the code on the wire and on disk. */
   public enum State {
     SCHEDULED,
-    /** The day of a split has come. The instrument is halted until its positions are adjusted. */
+    /**
+     * The day has come of a split, or of a change that waits for an earlier split. The instrument
+     * is halted until its positions are adjusted.
+     */
     ADJUSTING,
     APPLIED,
     WITHDRAWN,

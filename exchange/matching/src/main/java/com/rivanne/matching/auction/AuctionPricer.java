@@ -9,7 +9,8 @@ import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Applies the price rule of auctions to one book, in time linear in its crossed levels. Market buys whose total exceeds the largest value of a fill are visited too.
+ * Applies the price rule of auctions to one book, in time linear in its crossed levels. Market buys
+ * whose total exceeds the largest value of a fill are visited too.
  */
 final class AuctionPricer {
   private final OrderBook book;
@@ -40,7 +41,8 @@ final class AuctionPricer {
   }
 
   /**
-   * A limit buy bounds the value of its fills, but a market buy does not. So the largest market buys are excluded for as long as their value at the price is too large.
+   * A limit buy bounds the value of its fills, but a market buy does not. So the largest market
+   * buys are excluded for as long as their value at the price is too large.
    *
    * @param referencePrice on a tick, or {@link Prices#NONE}
    */
@@ -49,7 +51,8 @@ final class AuctionPricer {
     var outcome = new Outcome(computeIndication(book, referencePrice, buyQuantity), Long.MAX_VALUE);
     while (!Limits.isValidNotional(outcome.indication().getPrice(), buyQuantity)) {
       long validQuantity = Limits.MAX_NOTIONAL / outcome.indication().getPrice();
-      long[] quantities = book.listMarketQuantities(Side.BUY, validQuantity, outcome.maxMarketBuyQuantity());
+      long[] quantities =
+          book.listMarketQuantities(Side.BUY, validQuantity, outcome.maxMarketBuyQuantity());
       if (quantities.length == 0) {
         break;
       }
@@ -59,7 +62,9 @@ final class AuctionPricer {
       for (int invalidCount = quantities.length; invalidCount - keptCount > 1; ) {
         int count = (keptCount + invalidCount) / 2;
         long largest = quantities[count - 1];
-        long price = new AuctionPricer(book, referencePrice, buyQuantity - sumAbove(quantities, largest)).selectPrice();
+        long price =
+            new AuctionPricer(book, referencePrice, buyQuantity - sumAbove(quantities, largest))
+                .selectPrice();
         if (Limits.isValidNotional(price, largest)) {
           keptCount = count;
         } else {
@@ -74,7 +79,8 @@ final class AuctionPricer {
   }
 
   /**
-   * One round of the rule of cluster version 5. The indication still counts the buys that its price excludes.
+   * One round of the rule of cluster version 5. The indication still counts the buys that its price
+   * excludes.
    */
   static Outcome computeOutcomeOfVersion5(OrderBook book, long referencePrice) {
     long buyQuantity = book.getMarketQuantity(Side.BUY);

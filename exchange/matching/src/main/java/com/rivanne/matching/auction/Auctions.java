@@ -8,6 +8,7 @@ import com.rivanne.cluster.control.AuctionCommand.SetRanges;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
 import com.rivanne.cluster.control.AuctionId;
 import com.rivanne.cluster.control.AuctionOverview;
+import com.rivanne.cluster.control.ChangeRecord;
 import com.rivanne.cluster.control.InstrumentClose;
 import com.rivanne.cluster.control.ShardCommand;
 import com.rivanne.cluster.day.DaySchedule;
@@ -44,6 +45,8 @@ public final class Auctions {
   private final PhaseChanger phases;
   private @Nullable RunScheduleStep latestStep;
   private VenueState venue = VenueState.INITIAL;
+  // Null unless the entry that starts cluster version 6 is suspended.
+  private @Nullable LegacyPriceRebuilder priceRebuilder;
   // Null before cluster version 6.
   private @Nullable Supplier<DaySchedule> daySchedule;
 
@@ -71,6 +74,24 @@ public final class Auctions {
   public void enableVersion6(Supplier<DaySchedule> scheduleSource) {
     daySchedule = scheduleSource;
     uncrosser.enableVersion6();
+  }
+
+  /**
+   * Runs a {@link LegacyPriceRebuilder}, unless {@code upgradeDay} is 0 or archived. Returns false
+   * if the entry must be suspended, and the call repeated.
+   */
+  public boolean rebuildLegacyPrices(int upgradeDay, List<ChangeRecord> changes) {
+    if (upgradeDay <= history.getDays().getArchivedDay()) {
+      return true;
+    }
+    if (priceRebuilder == null) {
+      priceRebuilder = new LegacyPriceRebuilder(markets, history, closingPrices, upgradeDay);
+    }
+    if (!priceRebuilder.rebuildPrices(changes)) {
+      return false;
+    }
+    priceRebuilder = null;
+    return true;
   }
 
   /** Returns what the shard has applied of the ledger's announcements. */

@@ -74,10 +74,13 @@ public final class ReferencePrices {
 
   /** Returns the valid price nearest to a fraction of {@code price}, with halves rounded up. */
   public long scalePrice(long price, int numerator, int denominator) {
+    return scalePrice(price, numerator, denominator, book.getTickSize());
+  }
+
+  static long scalePrice(long price, int numerator, int denominator, long tickSize) {
     if (price == Prices.NONE) {
       return Prices.NONE;
     }
-    long tickSize = book.getTickSize();
     long divisor = tickSize * denominator;
     long tickCount = (2 * price * numerator + divisor) / (2 * divisor);
     return Math.clamp(tickCount, 1, Limits.MAX_PRICE / tickSize) * tickSize;
@@ -137,6 +140,36 @@ public final class ReferencePrices {
     closingAuctionPrice = Prices.NONE;
     dayStartFillCount = book.getFillCount();
     return publishedClose;
+  }
+
+  /**
+   * Sets the book's fill count at the start of the open day, and that day's last unbusted price.
+   */
+  void restoreDayStart(long fillCount, long lastUnbustedPrice) {
+    dayStartFillCount = fillCount;
+    unbusted.setLastPrice(book, lastUnbustedPrice);
+  }
+
+  /** Sets the prices that are absent. Either argument may be {@link Prices#NONE}. */
+  void restoreMissingPrices(long previousClose, long lastPrice) {
+    if (book.getLastPrice() == Prices.NONE) {
+      book.setLastPrice(lastPrice);
+    }
+    if (previousClosePrice == Prices.NONE) {
+      previousClosePrice = previousClose;
+    }
+    if (staticPrice == Prices.NONE && previousClose != Prices.NONE) {
+      staticPrice = previousClose;
+      staticFillCount = dayStartFillCount;
+    }
+    copyRangesToBook();
+  }
+
+  /** Has no effect if a later close has been published since {@code earlier}. */
+  void replaceClosingPrice(@Nullable ClosingPrice earlier, @Nullable ClosingPrice corrected) {
+    if (Objects.equals(publishedClose, earlier)) {
+      publishedClose = corrected;
+    }
   }
 
   void writeTo(ByteWriter writer) {

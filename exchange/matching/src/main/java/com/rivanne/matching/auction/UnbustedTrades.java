@@ -47,6 +47,12 @@ final class UnbustedTrades {
     }
   }
 
+  /** Sets the result of {@link #getLastPrice} until the next fill or bust. */
+  void setLastPrice(OrderBook book, long price) {
+    bustFillCount = book.getFillCount();
+    lastPrice = price;
+  }
+
   boolean hasClosingAuctionFill() {
     return unbustedClosingCount > 0;
   }

@@ -114,7 +114,8 @@ final class Uncrosser {
         AuctionPricer.Outcome outcome =
             hasVersion6Rules
                 ? market.computeOutcome()
-                : AuctionPricer.computeOutcomeOfVersion5(book, market.getPrices().getReferencePrice());
+                : AuctionPricer.computeOutcomeOfVersion5(
+                    book, market.getPrices().getReferencePrice());
         result = outcome.indication();
         remainingVolume = result.getVolume();
         valueScan = createValueScan(outcome.maxMarketBuyQuantity());

@@ -153,14 +153,16 @@ public final class CommandProposer {
     if (confirmed && !stopped && state.getAuctions().isUncrossing()) {
       readsAwaitingUncross.add(new PendingRead(requester, request));
     } else {
-      ControlService.sendResponse(requester, confirmed && !stopped ? readState(request) : NOT_LEADER);
+      ControlService.sendResponse(
+          requester, confirmed && !stopped ? readState(request) : NOT_LEADER);
     }
   }
 
   private void answerWaitingReads() {
     while (!readsAwaitingUncross.isEmpty()) {
       PendingRead read = readsAwaitingUncross.removeFirst();
-      ControlService.sendResponse(read.requester(), stopped ? NOT_LEADER : readState(read.request()));
+      ControlService.sendResponse(
+          read.requester(), stopped ? NOT_LEADER : readState(read.request()));
     }
   }
 

@@ -29,6 +29,17 @@ public final class ChangeChecker {
       List<InstrumentConfig> instruments,
       List<Report> reports,
       TradingCalendar calendar) {
+    Map<Integer, ChangeRecord> latestByInstrument = new TreeMap<>();
+    for (ChangeRecord change : changes) {
+      ChangeRecord previous = latestByInstrument.put(change.instrumentId(), change);
+      if (previous != null) {
+        checkRule(
+            previous.epoch() <= change.epoch(),
+            "each change completes before the next",
+            previous,
+            change);
+      }
+    }
     for (Report report : reports) {
       List<ChangeRecord> ownChanges = selectChanges(changes, report.instrumentId());
       ownChanges.forEach(change -> checkTiming(change, report, calendar));
