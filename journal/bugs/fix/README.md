@@ -56,10 +56,14 @@
 - [FIX fields that were misread or blocked a session](fix-unparsable-fields.md)
 - [A FIX session's grace period followed its internal connection](initiator-presence.md)
 - [A lost or delayed FIX cancel or replace changed the next day's order](late-change-hit-a-later-order.md)
+- [A FIX session that had every report could not log on after the archiving](logout-before-a-confirmation.md)
+- [A resent FIX cancel that nobody had refused was not executed](marker-lost-at-a-takeover.md)
+- [A FIX engine was locked out after a reset that was not stored](refused-reset.md)
 - [A rejected FIX report counted as delivered](rejected-report-counted-as-delivered.md)
 - [A replaced FIX connection executed an order](replaced-connection-executed.md)
 - [FIX reports waited behind requests that no shard could decide](reports-behind-endless-retries.md)
 - [A FIX report that was requested again had no flag](requested-report-without-flag.md)
+- [A sequence reset ended a FIX connection's subscriptions](reset-ended-subscriptions.md)
 - [A FIX retry with a new TransactTime traded twice after a close](retry-with-a-new-transact-time.md)
 - [A token rotation executed a refused mass cancel and lost a fill](session-with-an-unknown-past.md)
 - [Tag 7005 was ignored behind a repeating group](trading-day-tag-behind-a-group.md)

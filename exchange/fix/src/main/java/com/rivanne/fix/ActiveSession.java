@@ -20,6 +20,7 @@ import com.rivanne.fix.session.FixEngine;
 import com.rivanne.fix.session.GapBudget;
 import com.rivanne.fix.session.InboundGap;
 import com.rivanne.fix.session.InputQuarantine;
+import com.rivanne.fix.session.LogoutHandler;
 import com.rivanne.fix.session.PossDupTracker;
 import com.rivanne.fix.session.RecentMessages;
 import com.rivanne.fix.session.RefusalTracker;
@@ -34,8 +35,6 @@ import com.rivanne.fix.venue.FixCounters;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldException;
 import quickfix.FieldNotFound;
@@ -49,7 +48,6 @@ import quickfix.field.MsgType;
 import quickfix.field.Password;
 import quickfix.field.RefSeqNum;
 import quickfix.field.SessionRejectReason;
-import quickfix.field.Text;
 
 /** A connection that owns its session: it exchanges messages and saves its progress. Loop-owned. */
 final class ActiveSession implements FixEngine.Listener {
@@ -57,11 +55,6 @@ final class ActiveSession implements FixEngine.Listener {
   private static final int MAX_CHUNKED_GAP = 256;
   private static final long SAVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long RECOVERY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
-  // Below the 2 s for which QuickFIX engines wait for the answer to a Logout.
-  private static final long LOGOUT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
-  // The Text of the Logout with which QuickFIX engines answer a MsgSeqNum that they have passed.
-  private static final Pattern LOW_SEQUENCE_TEXT =
-      Pattern.compile("MsgSeqNum too low, expecting (\\d{1,10})\\b");
 
   /** A Logon with ResetSeqNumFlag within the session. */
   record Reset(Message logon, SessionOptions options) {}
@@ -82,6 +75,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final ConfirmationTracker confirmations;
   private final RefusalTracker refusals;
   private final OrderEntry orderEntry;
+  private final LogoutHandler logouts;
   private final MarketWatches marketWatches;
   private final GapBudget gapBudget;
   private final InputQuarantine quarantine;
@@ -101,11 +95,6 @@ final class ActiveSession implements FixEngine.Listener {
   // Its gap fill waits for a save, or a failure of this gateway could lose the hidden reports.
   private @Nullable Message deferredResendRequest;
   private @Nullable Reset requestedReset;
-  // Waits for the results of earlier requests, which a reset would keep from being resent.
-  private @Nullable Message deferredLogout;
-  private long logoutArrivalTimeNs;
-  // What the initiator's Logout expects, as after a second restore of one backup; otherwise 0.
-  private int logoutExpectedSequence;
   private boolean closed;
 
   ActiveSession(VenueSession venue, FixLink link, Message logon, Runnable closeHandler) {
@@ -136,11 +125,8 @@ final class ActiveSession implements FixEngine.Listener {
             Fields.getText(logon, Password.FIELD, ""),
             delivery,
             refusals);
-    marketWatches =
-        new MarketWatches(
-            venue.getVenue(),
-            Fields.getText(logon, Password.FIELD, ""),
-            new MarketWatches.Output(link::isWritable, engine::sendMessage, engine::logOut));
+    logouts = new LogoutHandler(loop, engine, messages, delivery, this::getOldestPendingSequence);
+    marketWatches = venue.getMarketWatches();
     rejects = new RejectTracker(engine, delivery, refusals, initialState.unconfirmedRejects());
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());
     quarantine = new InputQuarantine(loop, engine);
@@ -165,6 +151,7 @@ final class ActiveSession implements FixEngine.Listener {
       delivery.applyNextExpectedSequence(options.nextExpectedSequence());
     }
     engine.acceptLogon(logon, options.heartbeatSeconds());
+    marketWatches.setOutput(new MarketWatches.Output(link::isWritable, engine::sendMessage));
     if (closed || !engine.isLoggedOn()) {
       closeHandler.run();
     } else if (options.resetsSequences()) {
@@ -201,7 +188,6 @@ final class ActiveSession implements FixEngine.Listener {
   boolean canAcceptMessage() {
     return deferredResendRequest == null
         && requestedReset == null
-        && deferredLogout == null
         && !orderEntry.isFull()
         && !listingBarrier.isPausingInput();
   }
@@ -223,6 +209,13 @@ final class ActiveSession implements FixEngine.Listener {
         return;
       }
       int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
+      if (logouts.hasPendingLogout()) {
+        if (logouts.tryCountHeartbeat(message)) {
+          applyHeartbeat(message, sequence);
+        }
+        continueLogout();
+        return;
+      }
       possDups.addMessage(message, sequence, messages.getNextTargetMsgSeqNum());
       if (sequence > SessionState.MAX_SEQUENCE) {
         logOut("MsgSeqNum exceeds " + SessionState.MAX_SEQUENCE + "; log on with ResetSeqNumFlag");
@@ -279,7 +272,7 @@ final class ActiveSession implements FixEngine.Listener {
         rejects.hasSentRejects() || confirmations.needsProbe(orderEntry.hasUnansweredRequests()));
     quarantine.onTick();
     engine.onTick();
-    processDeferredLogout();
+    continueLogout();
   }
 
   /** Restarts the heartbeat timeout, although no message was processed. */
@@ -302,6 +295,7 @@ final class ActiveSession implements FixEngine.Listener {
    */
   void close() {
     SessionState state = stopSession();
+    marketWatches.close();
     if (!orderEntry.hasPendingRequests()) {
       fence.endOwnStream();
     }
@@ -314,8 +308,9 @@ final class ActiveSession implements FixEngine.Listener {
     engine.close();
     gapBudget.releasePermits();
     orderEntry.close();
-    marketWatches.close();
+    marketWatches.setOutput(MarketWatches.Output.PAUSED);
     int nextSequence = messages.getNextSenderMsgSeqNum();
+    int logoutExpectedSequence = logouts.getExpectedSequence();
     if (logoutExpectedSequence <= nextSequence) {
       return createState(nextSequence, delivery.listUnconfirmedReports());
     }
@@ -388,48 +383,29 @@ final class ActiveSession implements FixEngine.Listener {
       case MsgType.LOGON -> requestReset(message);
       case MsgType.RESEND_REQUEST -> handleResendRequest(message);
       case MsgType.REJECT -> handleReject(message);
-      case MsgType.LOGOUT -> {
-        logoutExpectedSequence = parseExpectedSequence(message);
-        deferredLogout = message;
-        logoutArrivalTimeNs = loop.getTimeNs();
-        processDeferredLogout();
-      }
+      case MsgType.LOGOUT -> logouts.startLogout(message);
       case MsgType.HEARTBEAT -> {
-        int sequence = message.getHeader().getInt(MsgSeqNum.FIELD);
-        progressUnsaved |=
-            requestDays.applyHeartbeat(
-                message, Math.max(sequence, messages.getNextTargetMsgSeqNum()));
-        if (delivery.applyHeartbeat(message)) {
-          confirmations.onProbeAnswer(sequence);
-          onConfirmation();
-        }
+        applyHeartbeat(message, message.getHeader().getInt(MsgSeqNum.FIELD));
         engine.processMessage(message);
       }
       default -> engine.processMessage(message);
     }
   }
 
-  private void processDeferredLogout() {
-    Message logout = deferredLogout;
-    if (logout == null || closed) {
-      return;
-    }
-    if (!orderEntry.hasPendingRequests()) {
-      deferredLogout = null;
-      engine.processMessage(logout);
-    } else if (loop.getTimeNs() - logoutArrivalTimeNs >= LOGOUT_TIMEOUT_NS) {
-      logOut(
-          "unknown: requests from MsgSeqNum "
-              + orderEntry.getOldestPendingSequence()
-              + " on may lack an answer; log on without a reset to receive it");
+  private void applyHeartbeat(Message heartbeat, int sequence) {
+    progressUnsaved |=
+        requestDays.applyHeartbeat(
+            heartbeat, Math.max(sequence, messages.getNextTargetMsgSeqNum()));
+    if (delivery.applyHeartbeat(heartbeat)) {
+      confirmations.onProbeAnswer(sequence);
+      onConfirmation();
     }
   }
 
-  /** Returns the valid MsgSeqNum that the Text of {@code logout} asks for, or 0. */
-  private static int parseExpectedSequence(Message logout) {
-    Matcher matcher = LOW_SEQUENCE_TEXT.matcher(Fields.getText(logout, Text.FIELD, ""));
-    long sequence = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
-    return sequence <= SessionState.MAX_SEQUENCE ? (int) sequence : 0;
+  private void continueLogout() {
+    if (!closed) {
+      logouts.continueLogout();
+    }
   }
 
   private void requestReset(Message resetLogon) {

@@ -233,6 +233,9 @@ public final class FixSession {
       logon = MessageParser.parseMessage(text);
       String token = Fields.getText(logon, Password.FIELD, "");
       SessionOptions options = SessionOptions.parseLogon(logon);
+      if (options.resetsSequences()) {
+        venue.limits().getLostResets().addSession(token, options.name());
+      }
       if (logonPresence == null) {
         logonPresence = new LogonPresence(venue, token, options.cancelOnDisconnect());
       }
@@ -348,6 +351,8 @@ public final class FixSession {
         active.onSave(state);
         firstMessage = null;
         closeLogonPresence();
+        String token = Fields.getText(logon, Password.FIELD, "");
+        venue.limits().getLostResets().removeSession(token, source.getOptions().name());
         recordLogon();
         active.answerLogon();
         processHeldMessages();

@@ -5,6 +5,7 @@ import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.ReportCursor;
 import com.rivanne.client.SessionListener;
+import com.rivanne.fix.market.MarketWatches;
 import com.rivanne.fix.message.CustomTags;
 import com.rivanne.fix.orders.ListingBarrier;
 import com.rivanne.fix.orders.OrderSubmitter;
@@ -59,6 +60,7 @@ final class VenueSession implements StateStore.Listener {
   private final OrderSubmitter submitter;
   private final StateStore store;
   private final ListingBarrier listingBarrier;
+  private final MarketWatches marketWatches;
   private SessionOptions options;
   private int connectionDay;
   private FirmSet firms = FirmSet.EMPTY;
@@ -83,6 +85,7 @@ final class VenueSession implements StateStore.Listener {
     fence = new StreamFence(venue, requests);
     submitter = new OrderSubmitter(venue, requests, fence);
     listingBarrier = new ListingBarrier(venue.loop(), requests, listener::onBacklogChange);
+    marketWatches = new MarketWatches(venue, token, listener::onFailure);
     store = new StateStore(venue.loop(), requests, options.name(), fence, this);
   }
 
@@ -121,6 +124,10 @@ final class VenueSession implements StateStore.Listener {
 
   ListingBarrier getListingBarrier() {
     return listingBarrier;
+  }
+
+  MarketWatches getMarketWatches() {
+    return marketWatches;
   }
 
   StateStore getStore() {
@@ -189,6 +196,7 @@ final class VenueSession implements StateStore.Listener {
     venue.limits().removeSession(token);
     requests.close();
     reports.close();
+    marketWatches.close();
     if (relay != null) {
       relay.close();
     }
@@ -196,9 +204,16 @@ final class VenueSession implements StateStore.Listener {
 
   @Override
   public void onLoad(SessionState state) {
-    loadedState = options.resetsSequences() ? state.withSequencesReset() : state;
-    if (!options.resetsSequences()
-        && !HistoryIds.matchesHistory(state.historyId(), getHistoryId())) {
+    boolean historyChanged = !HistoryIds.matchesHistory(state.historyId(), getHistoryId());
+    // The initiator has reset its numbers with a Logon that is not stored, or no longer.
+    boolean followsLostReset =
+        !options.resetsSequences()
+            && options.logonSequence() < state.nextInboundSequence()
+            && (historyChanged
+                || getLimits().getLostResets().containsSession(token, options.name()));
+    loadedState =
+        options.resetsSequences() || followsLostReset ? state.withSequencesReset() : state;
+    if (!options.resetsSequences() && historyChanged) {
       // The abandoned history may have used MsgSeqNums beyond the restored one.
       int raisedSequence =
           Math.min(state.nextOutboundSequence(), SessionState.MAX_SEQUENCE)
@@ -220,18 +235,18 @@ final class VenueSession implements StateStore.Listener {
     // A session without a stored state may have begun in the abandoned history, even if it resets.
     if (state.resumePoints().getReportSequences().length == 0
         && options.reportStart() == SessionOptions.ReportStart.RESUME
-        && !HistoryIds.matchesHistory(state.historyId(), getHistoryId())) {
+        && historyChanged) {
       reportFailure(SessionError.forChangedHistory(state.historyId(), getHistoryId()));
       return;
     }
 
-    if (options.continuesUnknownSession(state)) {
-      // The connections of another credential may have refused any request before this Logon.
+    if (options.continuesUnknownSession(state) || followsLostReset) {
+      // A connection without a stored state may have refused any request before this Logon.
       loadedState =
           loadedState.withSequences(
               loadedState.nextOutboundSequence(),
               new Refusals(options.logonSequence() - 1, Refusals.NO_MARKER));
-      if (options.reportStart() == SessionOptions.ReportStart.RESUME) {
+      if (!followsLostReset && options.reportStart() == SessionOptions.ReportStart.RESUME) {
         options = options.withReportStart(SessionOptions.ReportStart.OLDEST);
       }
     }

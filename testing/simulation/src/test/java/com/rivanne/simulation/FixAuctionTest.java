@@ -27,6 +27,19 @@ class FixAuctionTest extends FixScenario {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   @Test
+  void shouldKeepSubscriptionThroughSequenceReset() {
+    var watcher = new ScriptedInitiator(run, "WATCHER", 1);
+    watcher.logOn(buyer.getGateway());
+    assertMessages(watcher.exchangeMessage("35=e|324=s|55=SIM0|263=1"), "35=f|326=17");
+    watcher.nextSequence = 1;
+    assertMessages(watcher.exchangeMessage("35=A|98=0|108=600|141=Y"), "35=A|34=1");
+
+    submitCommand(new SetHalted(List.of(0), true));
+
+    assertMessages(watcher.receiveMessages(), "324=s|326=2");
+  }
+
+  @Test
   void shouldPublishPhasesAndIndicationsThroughADay() {
     SimulatedInitiator watcher = logOn("WATCHER", "RIVANNE-DROPCOPY", Map.of(7001, "1"));
     assertAnswers(watcher, "35=e|324=s|55=SIM0|263=1", "35=f|324=s|55=SIM0|326=17|325=N");

@@ -32,8 +32,9 @@ import quickfix.Message;
  */
 public final class MarketWatches {
   /** The FIX connection. */
-  public record Output(
-      BooleanSupplier isWritable, Consumer<Message> sender, Consumer<String> logoutSender) {}
+  public record Output(BooleanSupplier isWritable, Consumer<Message> sender) {
+    public static final Output PAUSED = new Output(() -> false, _ -> {});
+  }
 
   /** Identifies a request by its message type and ID. */
   record RequestId(String messageType, String id) {}
@@ -43,21 +44,26 @@ public final class MarketWatches {
 
   private final Venue venue;
   private final String token;
-  private final Output output;
+  private final Consumer<String> failureHandler;
   private final BookBuilder builder = new BookBuilder();
   private final Events events = new Events();
   private final DeferredTask subscriptionTask;
   private final Map<String, List<Watch>> watchesBySymbol = new LinkedHashMap<>();
   private final Map<String, DepthBook> booksBySymbol = new HashMap<>();
   private final Set<String> changedSymbols = new LinkedHashSet<>();
+  private Output output = Output.PAUSED;
   private @Nullable ClientSession session;
   private boolean closed;
 
-  public MarketWatches(Venue venue, String token, Output output) {
+  public MarketWatches(Venue venue, String token, Consumer<String> failureHandler) {
     this.venue = venue;
     this.token = token;
-    this.output = output;
+    this.failureHandler = failureHandler;
     subscriptionTask = new DeferredTask(venue.loop(), this::updateSubscription);
+  }
+
+  public void setOutput(Output value) {
+    output = value;
   }
 
   /** Sends what has waited for the connection to take output. */
@@ -144,7 +150,7 @@ public final class MarketWatches {
 
     @Override
     public void onFailure(SessionError error) {
-      output.logoutSender().accept(error.message());
+      failureHandler.accept(error.message());
     }
 
     @Override

@@ -207,6 +207,11 @@ public final class DeliveryTracker {
     firstMissedSequence = sequence;
   }
 
+  /** Returns whether the initiator has shown which earlier messages it lacks, if any. */
+  boolean knowsMissedMessages() {
+    return firstMissedSequence != Integer.MAX_VALUE || confirmedMessageSequence > 0;
+  }
+
   public int getFirstMissedSequence() {
     return firstMissedSequence;
   }
@@ -279,7 +284,14 @@ public final class DeliveryTracker {
     return reports.stream().filter(report -> report.messageSequence() < sequence).toList();
   }
 
-  private boolean hasUnconfirmedReports() {
+  /** Sends a probe unless one is unanswered. */
+  void requestConfirmation() {
+    if (probe == null) {
+      sendProbe();
+    }
+  }
+
+  boolean hasUnconfirmedReports() {
     return reportsEndSequence > confirmedPoints.getMessageSequence();
   }
 

@@ -52,9 +52,12 @@ public final class RefusalTracker {
 
   /** Returns what the save that takes the session over must store. */
   public static Refusals createInitialRefusals(SessionState loadedState, SessionOptions options) {
-    return new Refusals(
-        loadedState.refusals().findLastSequence(options.logonSequence(), Integer.MAX_VALUE),
-        options.chooseOutboundSequence(loadedState) + MARKER_DISTANCE);
+    Refusals loaded = loadedState.refusals();
+    // This connection starts beyond a loaded marker, so that one covers its refusals too.
+    return loaded.markerSequence() != Refusals.NO_MARKER
+        ? loaded
+        : new Refusals(
+            loaded.lastSequence(), options.chooseOutboundSequence(loadedState) + MARKER_DISTANCE);
   }
 
   /** Returns whether an earlier connection may have said that {@code request} did nothing. */
@@ -86,6 +89,12 @@ public final class RefusalTracker {
 
   /** Returns the part of a state that is about to be saved, the last one if {@code closed}. */
   public Refusals captureRefusals(boolean closed) {
+    if (loadedRefusals.markerSequence() != Refusals.NO_MARKER && !delivery.knowsMissedMessages()) {
+      // Only the initiator's next Logon can still show whether it has reached the marker.
+      return new Refusals(
+          Math.max(lastRefusedSequence, loadedRefusals.lastSequence()),
+          loadedRefusals.markerSequence());
+    }
     int lastSequence = Math.max(lastRefusedSequence, findLastEarlierRefusal());
     if (closed) {
       return new Refusals(lastSequence, Refusals.NO_MARKER);

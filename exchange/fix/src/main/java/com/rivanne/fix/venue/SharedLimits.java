@@ -21,6 +21,7 @@ public final class SharedLimits {
   private final FairPermits longListPermits;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final FixCounters counters = new FixCounters();
+  private final LostResets lostResets = new LostResets();
 
   private volatile boolean stopping;
 
@@ -35,6 +36,10 @@ public final class SharedLimits {
 
   public FixCounters getCounters() {
     return counters;
+  }
+
+  public LostResets getLostResets() {
+    return lostResets;
   }
 
   public int getMaxConnectionCount() {

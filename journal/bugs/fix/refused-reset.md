@@ -1,0 +1,17 @@
+# A FIX engine was locked out after a reset that was not stored
+
+An independent test of FIX (a model) paused the matching nodes while QuickFIX for C++ sent its daily Logon with `MsgSeqNum` 1. The engine tried again with 3, 5 and 7,
+and each attempt was too low for the previous day's number. A test of the connectors (a model) met the same refusal after the restore of a backup from before a reset.
+
+**Cause.** Only a stored Logon with `MsgSeqNum` 1 reset a session.
+
+**Fix.** A Logon that is too low resets the session if the history has changed, or if this gateway has received a reset for it that it did not accept. It remembers 4,096 of those.
+No resent cancel from before that Logon is executed.
+
+**Still open.** If the reset reached no gateway that still runs, the next Logon looks like that of an engine with a stale store, which FIX requires the gateway to refuse.
+`FixReconnectTest.shouldAcceptLogonAfterResetThatReachedNoGateway` is expected to fail. A Logon whose number has already passed the stored one continues the session, and the
+requests that the engine stored below that number get no answer.
+
+**Tests.** `FixReconnectTest.shouldAcceptLogonAfterRefusedReset`, `ReopenTest.shouldContinueAFixSessionThatWasResetInTheAbandonedHistory`.
+
+**Cost.** In both cases, an engine with a stale store is accepted too, as it would be with a reset.

@@ -1,0 +1,92 @@
+package com.rivanne.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.day.DayCommand;
+import com.rivanne.fix.venue.SharedLimits;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A stock engine gets back into its session by itself, and its stored cancels execute. */
+class FixReconnectTest extends FixScenario {
+  private static final String TERMS = "|55=SIM0|54=1|40=2|44=10|38=10";
+  private static final int ORDER_COUNT = 500;
+
+  @Test
+  void shouldAcceptLogonAfterRefusedReset() {
+    resetAfterOrders();
+    buyer.limits = new SharedLimits(4 << 20);
+    buyer.logonFields.put(7001, "2");
+    buyer.setConnecting(true);
+    waitUntil(() -> !buyer.logoutTexts.isEmpty());
+    buyer.logonFields.put(7001, "1");
+
+    runFor(3);
+
+    assertThat(buyer.session.isLoggedOn()).as("Logouts: %s", buyer.logoutTexts).isTrue();
+    assertAnswers(buyer, "35=F|11=c|41=a0|55=SIM0|54=1", "150=4");
+  }
+
+  @Test
+  @ExpectedToFail("No gateway has seen the reset; see journal/bugs/fix/refused-reset.md")
+  void shouldAcceptLogonAfterResetThatReachedNoGateway() throws Exception {
+    resetAfterOrders();
+    buyer.limits = new SharedLimits(4 << 20);
+    buyer.session.setNextSenderMsgSeqNum(2);
+    buyer.setConnecting(true);
+
+    runFor(3);
+
+    assertThat(buyer.session.isLoggedOn()).isTrue();
+  }
+
+  @Test
+  void shouldContinueAfterLogoutBehindExpiryAndArchiving() {
+    assertAnswers(buyer, "35=D|11=a" + TERMS, "150=0");
+    proposeDayCommand(DayCommand.Type.CLOSE);
+    waitUntil(() -> buyer.received.size() == 2);
+    // Confirms the expiry at the earliest after the Logout.
+    buyer.endConnection(true);
+    runFor(10);
+    proposeDayCommand(DayCommand.Type.ARCHIVE);
+    runFor(2);
+
+    expectMessages(buyer, () -> buyer.setConnecting(true));
+
+    assertThat(buyer.session.isLoggedOn()).as("Logouts: %s", buyer.logoutTexts).isTrue();
+  }
+
+  @Test
+  void shouldExecuteStoredCancelAfterUnansweredLogon() {
+    assertAnswers(buyer, "35=D|11=a" + TERMS, "150=0");
+    SimulatedNode failed = buyer.getGateway();
+    buyer.setConnecting(false);
+    failed.killProcess();
+    runFor(1);
+    buyer.sendMessage("35=F|11=c|41=a|55=SIM0|54=1");
+    buyer.gateways =
+        List.of(
+            cluster.getNodes(Role.GATEWAY).stream()
+                .filter(SimulatedNode::isRunning)
+                .findFirst()
+                .orElseThrow());
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLogonSent);
+    buyer.dropInput();
+    runFor(1);
+
+    expectMessages(buyer, () -> buyer.dropConnection(true), "11=c|150=4");
+  }
+
+  private void resetAfterOrders() {
+    for (int index = 0; index < ORDER_COUNT; index++) {
+      buyer.sendMessage("35=D|11=a" + index + TERMS);
+    }
+    waitUntil(() -> buyer.received.size() == ORDER_COUNT);
+    runFor(3);
+    disconnectBuyer();
+    buyer.resetSequences();
+  }
+}
