@@ -20,7 +20,8 @@
 Reading the code for the same mistake found four more, now counted or removed: the heads of pipelined requests, the parsed form of a batch,
 the ledger read for a default `from_epoch`, and a `100 Continue` for every request after a refusal.
 
-**Test.** `RequestScopeTest` and `ReadQueueTest`.
+**Test.** `RequestScopeTest`, `ReadQueueTest` and `EpochFeedTest.shouldEndOnlyTheWaitThatIsCancelled`. The first reproduction now survives 30,647 polls,
+and in the second the longest statement takes 0.2 s.
 
 **Cost.** One more task on the same thread for each request, and one for each read. Not measured. With a heap of 1 GiB, a credential can have about
 75 full batches unanswered, where the bodies alone allowed several hundred.

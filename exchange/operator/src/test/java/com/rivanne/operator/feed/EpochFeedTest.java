@@ -11,6 +11,7 @@ import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.clustertestkit.ScriptedCluster;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.read.ClusterHistory;
+import com.rivanne.protocol.FirmSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,21 @@ class EpochFeedTest {
     assertThat(cluster.awaitResult(next).epochs()).map(FeedEpoch::epoch).containsExactly(11L);
     assertThat(later).isNotDone();
     assertThat(cluster.awaitResult(later)).isEqualTo(new FeedBatch(HISTORY_ID, List.of(), 12, 11));
+  }
+
+  @Test
+  void shouldEndOnlyTheWaitThatIsCancelled() {
+    var query = new EpochFeed.Query(HISTORY_ID, 11, Long.MAX_VALUE, FirmSet.of(1));
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    var cancelled = feed.awaitEpoch(query, MAX_WAIT, cancellation);
+    var other = feed.awaitEpoch(query, MAX_WAIT);
+    cluster.simulator.runFor(MAX_WAIT.dividedBy(4));
+
+    cancellation.complete(null);
+    cluster.simulator.runFor(MAX_WAIT.dividedBy(4));
+
+    assertThat(cancelled).isCompletedExceptionally();
+    assertThat(other).isNotDone();
   }
 
   @Test
