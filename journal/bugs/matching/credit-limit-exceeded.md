@@ -41,7 +41,8 @@ each count. A count stands for 100 ms. "Waited" includes the orders behind a ref
 
 So a firm whose orders are near 1/128 of its limit now often waits. Speed was not measured. A firm's every change is reported from half of its limit on, instead of from 84%.
 
-**Wrong guesses.** The lowered caps were first kept in a map of arrays. With 40,000 such firms on 64 shards, its estimate made nodes with heaps of 1 GiB refuse orders. Four bytes for each firm were still too many, so they now use spare bits of the firm's record.
+**Wrong guesses.** When 40,000 limited firms on 64 shards made nodes with heaps of 1 GiB refuse orders, the lowered caps were blamed, and moved from a map to an array and then into spare bits of the firm's record. The refusals stayed.
+By calculation, the records take 256 MiB on such a node, and the budget counts them again for a backup.
 The first choice of a lower cap ignored the error of the inexact sums for a hard limit, because the caps cover that error. An order for exactly the remaining credit then took a fourth count.
 
 **Open.** A count needs every shard and the ledger. While one is down, a firm that has used its cap is `busy` on the healthy shards too, and the default cap is now an eighth of what it was. Without the ledger, no hard limit can avoid that.

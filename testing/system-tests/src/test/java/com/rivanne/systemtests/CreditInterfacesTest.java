@@ -37,7 +37,9 @@ class CreditInterfacesTest extends SplitClusterFixture {
             "net_shard_cap,1,50.0000",
             "net_exposure_bound,1,900.5000");
     assertThat(runCommand("controls --format csv").getLines())
-        .contains("gross_exposure_bound,,1,1000.0000,all", "net_exposure_bound,,1,900.5000,all");
+        .contains("net_exposure_bound,,1,900.5000,all")
+        // The firms of other tests can have the same bound.
+        .anyMatch(line -> line.matches("gross_exposure_bound,,(1|\"1,.*\"),1000\\.0000,all"));
     assertThat(
             replayOrders(
                 "1,b,new,RV0002,buy,limit,day,1,201,",

@@ -52,6 +52,12 @@ class StoredClusterTest extends UpFixture {
 
         commands.runInProcess("firm limit 2 --max-order-value 613").assertSuccess();
       }
+      if (command.equals("controls") && expected.contains("gross_shard_cap,,7-8,1000.0000")) {
+        // An upgrade step: the default cap of release 0.4.0 let these firms pass their limits.
+        assertThat(runRecordedCommand(command)).contains("gross_exposure_bound,,7-8,1000.0000,all");
+
+        commands.runInProcess("firm limit 7-8 --shard-cap 1000 --timeout 120").assertSuccess();
+      }
       if (command.startsWith("fills") && !expected.contains(",time\n")) {
         // That release recorded no times, so the last column is empty.
         expected = expected.replace("\n", ",\n").replaceFirst("\n", "time\n");
