@@ -12,8 +12,8 @@ line ending would refuse what many editors save.
 **The last column.** A cut there leaves the bytes of a complete file without a line ending, and the first fix executed it. An order file is
 now refused if its row would be another request with a longer last cell. A cell that the action ignores, and a whole keyword, still pass.
 Instrument and host files keep the first rule, because existing clusters must open the files that their operators have edited.
-No reader can refuse `ACME,0.2` as a cut of `ACME,0.25` and accept the same bytes as a complete file, so
-`LayoutGuardTest.shouldRefuseAnInstrumentFileThatIsCutInItsLastCell` is expected to fail.
+No reader can refuse `ACME,0.2` as a cut of `ACME,0.25` and accept the same bytes as a complete file, which many editors and spreadsheets save so.
+Demanding a line ending would refuse those files, and would still accept a cut between two rows. So only the file that Rivanne writes itself can show the cut, by quoting its last cell.
 
 **Tests.** `OrderFileTest.shouldRefuseATruncatedLastRow` and `shouldNeverReadACutRowAsAnotherRequest`, which cuts each action at every byte with
 every column last, failed without their fixes. Four older tests had short rows by accident, and got a line ending. So did

@@ -4,6 +4,7 @@
 - [An interrupted `day archive` could not be repeated after a tick change](archive-after-a-tick-change.md)
 - [A tick change overtook an earlier split](change-overtakes-a-split.md)
 - [An upgraded shard lacked prices, and its days could not be archived](prices-after-an-upgrade.md)
+- [A schedule ran on outdated time zone rules unnoticed](time-zone-rules.md)
 - [`day verify` passed an empty `SHA256SUMS`](archive-checksum-lines.md)
 - [An archiving during a read gave wrong answers](archive-during-a-read.md)
 - [An archive without the added firms and instruments](archive-listing.md)

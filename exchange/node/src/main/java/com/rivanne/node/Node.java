@@ -142,7 +142,8 @@ public final class Node {
                     role::collectActivity,
                     role::isLedgerUnreachable,
                     role::getFrozenShards,
-                    () -> null);
+                    () -> null,
+                    () -> "");
               }
               case LEDGER -> {
                 var role =
@@ -155,7 +156,8 @@ public final class Node {
                     _ -> {},
                     () -> false,
                     List::of,
-                    role::describeLateStep);
+                    role::describeLateStep,
+                    role::getZoneRulesVersion);
               }
               case GATEWAY -> throw new IllegalArgumentException(node.name() + " has no replicas");
             });

@@ -14,6 +14,7 @@ public final class NodeStatusBuilder {
   public List<Integer> unreachableShards = List.of();
   public long uptimeMs;
   public boolean downloadExceedsSpace;
+  public String zoneRulesVersion = "";
 
   private final int maxClusterVersion;
   private final Activity activity;
@@ -42,6 +43,7 @@ public final class NodeStatusBuilder {
         /* estimatedHeapBytes= */ 0,
         downloadExceedsSpace,
         /* slow= */ false,
-        /* lateStep= */ "");
+        /* lateStep= */ "",
+        zoneRulesVersion);
   }
 }

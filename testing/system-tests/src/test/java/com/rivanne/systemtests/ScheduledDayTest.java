@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,20 @@ class ScheduledDayTest extends UpFixture {
   private final LocalTime[] times = {
     LocalTime.of(9, 0), LocalTime.of(20, 0), LocalTime.of(21, 0), LocalTime.of(22, 0)
   };
+
+  @Test
+  void shouldNameTheLedgersTimeZoneRulesAndTheNextStepInUtc() throws Exception {
+    runCommand("up --shards 1 --firms 10 --gateways 1");
+    Path file =
+        Files.writeString(
+            directory.resolve("region.toml"),
+            "time_zone = \"Asia/Tokyo\"\nopen = \"09:00\"\nclose = \"15:00\"\n");
+    String version = ZoneRulesProvider.getVersions("Asia/Tokyo").lastKey();
+
+    assertThat(runCommand("schedule set", file).stderr())
+        .containsPattern("(09:00:00 Asia/Tokyo \\(.{10}T00|15:00:00 Asia/Tokyo \\(.{10}T06):00:00Z")
+        .contains("version " + version + " of the time zone rules");
+  }
 
   @Test
   void shouldRunFromPreOpenToTheClosingPriceThroughFailures() throws Exception {

@@ -45,7 +45,7 @@ public final class ReopeningForecast {
               ScheduleState state = schedule.join().state();
               forecast.addSteps(state, time.toEpochMilli());
               forecast.addChanges(changes.join(), session.getConfig().instruments());
-              ScheduledPhase.listUpcoming(state.choice().schedule(), time).stream()
+              ScheduledPhase.listUpcoming(schedule.join()).stream()
                   .limit(1)
                   .map(
                       next ->

@@ -1,6 +1,7 @@
 package com.rivanne.cluster.ledger;
 
 import com.rivanne.cluster.schedule.ScheduleState;
+import com.rivanne.cluster.schedule.UpcomingSteps;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 
@@ -13,7 +14,12 @@ import com.rivanne.codec.ByteWriter;
  *     request; also true if the venue has no such closure
  */
 public record ScheduleResponse(
-    long requestId, boolean confirmed, ScheduleState state, boolean inEffect, boolean readyToReopen)
+    long requestId,
+    boolean confirmed,
+    ScheduleState state,
+    boolean inEffect,
+    boolean readyToReopen,
+    UpcomingSteps upcoming)
     implements LedgerMessage {
   static final int TYPE = 13;
 
@@ -25,6 +31,7 @@ public record ScheduleResponse(
     state.writeTo(writer);
     writer.writeBoolean(inEffect);
     writer.writeBoolean(readyToReopen);
+    upcoming.writeTo(writer);
   }
 
   static ScheduleResponse readFields(ByteReader reader) {
@@ -33,6 +40,7 @@ public record ScheduleResponse(
         reader.readBoolean(),
         ScheduleState.readFrom(reader),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        UpcomingSteps.readFrom(reader));
   }
 }

@@ -24,6 +24,8 @@ import java.util.List;
  * @param slow whether its delay is far above its peers', so that it leads only if no other can
  * @param lateStep which step of the schedule is late and why, if the node leads the ledger, or
  *     empty
+ * @param zoneRulesVersion on a ledger node whose schedule names a region, the version of its time
+ *     zone rules, or empty
  */
 public record NodeStatus(
     long processId,
@@ -43,7 +45,8 @@ public record NodeStatus(
     long estimatedHeapBytes,
     boolean downloadExceedsSpace,
     boolean slow,
-    String lateStep) {
+    String lateStep,
+    String zoneRulesVersion) {
 
   public static NodeStatus readFrom(ByteReader reader) {
     return new NodeStatus(
@@ -64,6 +67,7 @@ public record NodeStatus(
         reader.readVarLong(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readString(),
         reader.readString());
   }
 
@@ -86,6 +90,7 @@ public record NodeStatus(
     writer.writeBoolean(downloadExceedsSpace);
     writer.writeBoolean(slow);
     writer.writeString(lateStep);
+    writer.writeString(zoneRulesVersion);
   }
 
   /** Returns whether every replica on the node has caught up and votes. */

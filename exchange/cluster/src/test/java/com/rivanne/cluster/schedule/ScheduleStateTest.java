@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -21,6 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the rules as the ledger's leader does. New York is at UTC-5 until 14 March 2027. */
 class ScheduleStateTest {
@@ -254,6 +257,32 @@ class ScheduleStateTest {
 
   private static long parseTimeMs(String time) {
     return Instant.parse(time + ":00Z").toEpochMilli();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "America/New_York, true, 2026-07-01T09:00-04:00",
+    "+05:30, false, 2026-07-01T09:00+05:30",
+    "Nowhere/Unknown, true,"
+  })
+  void shouldSendTheUpcomingStepsWithTheVersionOfTheirRules(
+      String timeZone, boolean hasVersion, OffsetDateTime expectedTime) {
+    var schedule =
+        new TradingSchedule(
+            timeZone,
+            createTimes("09:00", "09:30", "15:55", "16:00", "16:00"),
+            new TreeSet<>(Set.of(DayOfWeek.WEDNESDAY)),
+            new TreeSet<>(),
+            new TreeMap<>(),
+            0);
+    ByteWriter frame = new ByteWriter();
+
+    UpcomingSteps.computeSteps(schedule, Instant.parse("2026-06-29T12:00:00Z")).writeTo(frame);
+
+    UpcomingSteps upcoming = UpcomingSteps.readFrom(new ByteReader(frame.toByteArray()));
+    assertThat(upcoming.zoneRulesVersion()).matches(hasVersion ? "20\\d\\d[a-z]" : "");
+    assertThat(upcoming.steps().stream().map(UpcomingSteps.Step::time).findFirst().orElse(null))
+        .isEqualTo(expectedTime);
   }
 
   private static TradingSchedule createSchedule(Set<LocalDate> holidays, String... times) {

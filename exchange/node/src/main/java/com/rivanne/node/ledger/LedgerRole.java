@@ -73,6 +73,11 @@ public final class LedgerRole implements StateMachineFactory {
     return netsService.describeLateStep();
   }
 
+  /** Returns the version of the time zone rules that the schedule needs, or an empty string. */
+  public String getZoneRulesVersion() {
+    return netsService.getZoneRulesVersion();
+  }
+
   @Override
   public GroupPolicy getGroupPolicy() {
     return GROUP_POLICY;

@@ -12,6 +12,7 @@ import com.rivanne.cluster.ledger.ScheduleResponse;
 import com.rivanne.cluster.ledger.SettledEpochResponse;
 import com.rivanne.cluster.recovery.RecoveryTarget;
 import com.rivanne.cluster.schedule.ScheduleChange;
+import com.rivanne.cluster.schedule.UpcomingSteps;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.replication.CapturedSnapshot;
@@ -24,6 +25,8 @@ import com.rivanne.settlement.LedgerEntry;
 import com.rivanne.settlement.LedgerStore;
 import com.rivanne.settlement.SettledEpoch;
 import com.rivanne.storage.Directory;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -79,6 +82,10 @@ final class LedgerStateMachine implements StateMachine {
 
   @Nullable String describeLateStep() {
     return leader == null ? null : leader.getScheduleRunner().describeLateStep();
+  }
+
+  String getZoneRulesVersion() {
+    return UpcomingSteps.findZoneRulesVersion(ledger.getTradingSchedule().choice().schedule());
   }
 
   boolean isNodeSlow() {
@@ -150,7 +157,10 @@ final class LedgerStateMachine implements StateMachine {
                   confirmed,
                   ledger.getTradingSchedule(),
                   runner != null && runner.isInEffect(),
-                  runner != null && runner.isReadyToReopen(request.confirmedRevision())));
+                  runner != null && runner.isReadyToReopen(request.confirmedRevision()),
+                  UpcomingSteps.computeSteps(
+                      ledger.getTradingSchedule().choice().schedule(),
+                      Instant.EPOCH.plus(context.loop().getWallTimeUs(), ChronoUnit.MICROS))));
         });
   }
 

@@ -45,6 +45,10 @@ final class NetsService implements Acceptor {
     return stateMachine == null ? 0 : stateMachine.getSettledEpoch();
   }
 
+  String getZoneRulesVersion() {
+    return stateMachine == null ? "" : stateMachine.getZoneRulesVersion();
+  }
+
   @Nullable String describeLateStep() {
     return stateMachine == null ? null : stateMachine.describeLateStep();
   }

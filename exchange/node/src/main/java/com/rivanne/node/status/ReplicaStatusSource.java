@@ -24,6 +24,7 @@ public final class ReplicaStatusSource implements StatusSource {
   private final BooleanSupplier ledgerUnreachable;
   private final Supplier<List<Integer>> frozenShards;
   private final Supplier<@Nullable String> lateStep;
+  private final Supplier<String> zoneRulesVersion;
 
   /** {@code epochByGroupId} supplies {@link GroupStatus#epoch()}. */
   public ReplicaStatusSource(
@@ -32,7 +33,9 @@ public final class ReplicaStatusSource implements StatusSource {
       Consumer<Activity> activityCollector,
       BooleanSupplier ledgerUnreachable,
       Supplier<List<Integer>> frozenShards,
-      Supplier<@Nullable String> lateStep) {
+      Supplier<@Nullable String> lateStep,
+      Supplier<String> zoneRulesVersion) {
+    this.zoneRulesVersion = zoneRulesVersion;
     this.lateStep = lateStep;
     this.frozenShards = frozenShards;
     this.ledgerUnreachable = ledgerUnreachable;
@@ -65,6 +68,11 @@ public final class ReplicaStatusSource implements StatusSource {
   @Override
   public @Nullable String describeLateStep() {
     return lateStep.get();
+  }
+
+  @Override
+  public String getZoneRulesVersion() {
+    return zoneRulesVersion.get();
   }
 
   @Override

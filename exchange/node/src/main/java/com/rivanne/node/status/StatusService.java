@@ -81,6 +81,7 @@ public final class StatusService {
     private boolean downloadExceedsSpace;
     private boolean slow;
     private @Nullable String lateStep;
+    private String zoneRulesVersion = "";
     private int tradingDay;
     private boolean collecting;
 
@@ -101,6 +102,7 @@ public final class StatusService {
       nearHeapLimit = false;
       downloadExceedsSpace = false;
       lateStep = null;
+      zoneRulesVersion = "";
       groups.clear();
       frozenShards.clear();
       unreachableShards.clear();
@@ -132,6 +134,8 @@ public final class StatusService {
         downloadExceedsSpace |= source.hasDownloadExceedingSpace();
         slow = source.isNodeSlow();
         lateStep = lateStep == null ? source.describeLateStep() : lateStep;
+        zoneRulesVersion =
+            zoneRulesVersion.isEmpty() ? source.getZoneRulesVersion() : zoneRulesVersion;
         tradingDay =
             loopIndex == 0 ? source.getTradingDay() : Math.min(tradingDay, source.getTradingDay());
       }
@@ -170,7 +174,8 @@ public final class StatusService {
               hosted == null ? 0 : hosted.estimateHeapBytes(),
               downloadExceedsSpace,
               slow,
-              Objects.requireNonNullElse(lateStep, ""))
+              Objects.requireNonNullElse(lateStep, ""),
+              zoneRulesVersion)
           .writeTo(connection.beginFrame());
       connection.endFrame();
       collecting = false;

@@ -49,6 +49,11 @@ public interface StatusSource {
     return null;
   }
 
+  /** Returns the version of the time zone rules that the schedule needs, or an empty string. */
+  default String getZoneRulesVersion() {
+    return "";
+  }
+
   default boolean isStarted() {
     return true;
   }

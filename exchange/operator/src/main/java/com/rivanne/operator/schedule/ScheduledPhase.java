@@ -1,11 +1,10 @@
 package com.rivanne.operator.schedule;
 
+import com.rivanne.cluster.ledger.ScheduleResponse;
 import com.rivanne.cluster.schedule.TradingSchedule;
-import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A future change of phase, as commands and the HTTP API show it.
@@ -13,25 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param time ISO 8601 in UTC
  */
 public record ScheduledPhase(String phase, String time, String localTime) {
-  private static final int UPCOMING_COUNT = 8;
   private static final DateTimeFormatter LOCAL_FORMAT =
-      DateTimeFormatter.ofPattern("EEE uuuu-MM-dd HH:mm:ss VV", Locale.ENGLISH);
+      DateTimeFormatter.ofPattern("EEE uuuu-MM-dd HH:mm:ss", Locale.ENGLISH);
 
-  /** Returns the next few changes after {@code time}, or none without a schedule. */
-  public static List<ScheduledPhase> listUpcoming(
-      @Nullable TradingSchedule schedule, Instant time) {
+  /** Returns the next few changes by the ledger's time zone rules, or none without a schedule. */
+  public static List<ScheduledPhase> listUpcoming(ScheduleResponse response) {
+    TradingSchedule schedule = response.state().choice().schedule();
     if (schedule == null) {
       return List.of();
     }
-    return schedule
-        .streamTransitionsAfter(time)
-        .limit(UPCOMING_COUNT)
+    return response.upcoming().steps().stream()
         .map(
             next ->
                 new ScheduledPhase(
                     next.action().getPhaseLabel(),
-                    next.time().toString(),
-                    LOCAL_FORMAT.format(next.time().atZone(schedule.resolveZone()))))
+                    next.time().toInstant().toString(),
+                    LOCAL_FORMAT.format(next.time()) + " " + schedule.timeZone()))
         .toList();
   }
 }

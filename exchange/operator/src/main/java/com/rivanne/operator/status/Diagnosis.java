@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,6 +59,7 @@ final class Diagnosis {
     describeProblems();
     status.getNodes().forEach(this::checkHeap);
     status.getNodes().forEach(this::checkSchedule);
+    checkZoneRules();
     List<Integer> frozenShards =
         shards.stream().filter(this::isFrozen).map(GroupView::groupId).toList();
     if (!frozenShards.isEmpty()) {
@@ -73,6 +75,27 @@ final class Diagnosis {
   private void checkSchedule(NodeReport report) {
     if (report.status() != null && !report.status().lateStep().isEmpty()) {
       problems.add(report.status().lateStep());
+    }
+  }
+
+  private void checkZoneRules() {
+    Map<String, List<NodeConfig>> nodesByVersion = new TreeMap<>();
+    for (NodeReport report : status.getNodes()) {
+      if (report.status() != null && !report.status().zoneRulesVersion().isEmpty()) {
+        nodesByVersion
+            .computeIfAbsent(report.status().zoneRulesVersion(), _ -> new ArrayList<>())
+            .add(report.node());
+      }
+    }
+    if (nodesByVersion.size() > 1) {
+      problems.add(
+          nodesByVersion.entrySet().stream()
+              .map(entry -> entry.getKey() + " on " + formatNodes(entry.getValue()))
+              .collect(
+                  Collectors.joining(
+                      "; ",
+                      "the ledger's nodes have different time zone rules (",
+                      "), so a change of leader can move the schedule; restart them with the same current JDK")));
     }
   }
 

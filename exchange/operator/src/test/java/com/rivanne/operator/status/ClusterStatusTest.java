@@ -43,6 +43,7 @@ class ClusterStatusTest {
   private final Map<Integer, NodeStatus> answersByNodeId = new HashMap<>();
   private long uptimeMs = 60_000;
   private boolean downloadExceedsSpace;
+  private String zoneRulesVersion = "";
 
   @BeforeEach
   void setHealthyAnswers() {
@@ -67,6 +68,23 @@ class ClusterStatusTest {
         .startsWith("the release of b cannot run together with this one");
     answersByNodeId.remove(1);
     assertThat(createStatus().findReleaseConflict()).isEmpty();
+  }
+
+  @Test
+  void shouldNameNodesWithDifferentTimeZoneRules() {
+    zoneRulesVersion = "2026a";
+    setHealthyAnswers();
+    assertThat(createStatus().describeAllProblems()).isEmpty();
+
+    zoneRulesVersion = "";
+    setAnswer(0, createServing(0, true, 1, OPEN_EPOCH));
+    zoneRulesVersion = "2026b";
+    setAnswer(4, createServing(ClusterConfig.LEDGER_GROUP_ID, true, 1, SETTLED_EPOCH));
+
+    assertThat(createStatus().describeAllProblems())
+        .singleElement()
+        .asString()
+        .contains("different time zone rules (2026a on b, c, d; 2026b on ledger)");
   }
 
   @Test
@@ -251,6 +269,7 @@ class ClusterStatusTest {
     status.groups = List.of(groups);
     status.storedGroupIds = storedGroupIds;
     status.uptimeMs = uptimeMs;
+    status.zoneRulesVersion = zoneRulesVersion;
     status.downloadExceedsSpace = downloadExceedsSpace;
     status.build().writeTo(frame);
     answersByNodeId.put(nodeId, NodeStatus.readFrom(new ByteReader(frame.toByteArray())));

@@ -18,8 +18,6 @@ import com.rivanne.protocol.TradingPhase;
 import com.rivanne.web.server.SharedResult;
 import com.rivanne.web.server.WebResponse;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -103,15 +101,13 @@ final class InstrumentRoute {
             response -> {
               TradingSchedule current = response.state().choice().schedule();
               ScheduleProgress progress = response.state().progress();
-              Instant now =
-                  Instant.EPOCH.plus(peers.getEventLoop().getWallTimeUs(), ChronoUnit.MICROS);
               return WebResponse.ofJson(
                   new ScheduleBody(
                       current == null ? null : current.timeZone(),
                       current == null || progress == null
                           ? null
                           : progress.step().action().getPhaseLabel(),
-                      ScheduledPhase.listUpcoming(current, now)));
+                      ScheduledPhase.listUpcoming(response)));
             });
   }
 

@@ -5,7 +5,6 @@ import com.rivanne.cli.common.ClusterOption;
 import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.cluster.ledger.ScheduleResponse;
 import com.rivanne.cluster.schedule.ScheduleProgress;
-import com.rivanne.cluster.schedule.ScheduleState;
 import com.rivanne.cluster.schedule.TradingSchedule;
 import com.rivanne.configuration.schedule.ScheduleFile;
 import com.rivanne.console.CommandException;
@@ -18,7 +17,6 @@ import com.rivanne.orchestration.OperatorConnection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,25 +55,35 @@ public final class ScheduleCommand {
               "the schedule is stored, but not every shard follows it yet; that needs no further command once"
                   + " every shard has a leader, most clocks agree, and the venue is open to clients; see 'rivanne status'");
         }
-        printPosition(response.state());
+        printPosition(response);
       }
       return ExitCode.SUCCESS;
     }
 
-    final void printPosition(ScheduleState state) {
-      TradingSchedule schedule = state.choice().schedule();
-      if (schedule == null) {
+    final void printPosition(ScheduleResponse response) {
+      if (response.state().choice().schedule() == null) {
         getErr().println("No schedule: instruments change their phases only on command.");
         return;
       }
-      ScheduleProgress progress = state.progress();
-      ScheduledPhase next = ScheduledPhase.listUpcoming(schedule, Instant.now()).getFirst();
+      ScheduleProgress progress = response.state().progress();
       getErr()
           .printf(
-              "Scheduled phase: %s. Next: %s at %s.%n",
+              "Scheduled phase: %s.%s%n",
               progress == null ? "none yet" : progress.step().action().getPhaseLabel(),
-              next.phase(),
-              next.localTime());
+              ScheduledPhase.listUpcoming(response).stream()
+                  .findFirst()
+                  .map(
+                      next ->
+                          " Next: %s at %s (%s)."
+                              .formatted(next.phase(), next.localTime(), next.time()))
+                  .orElse(""));
+      String version = response.upcoming().zoneRulesVersion();
+      if (!version.isEmpty()) {
+        getErr()
+            .printf(
+                "The times follow version %s of the time zone rules, from the JDK of the ledger's leader.%n",
+                version);
+      }
     }
   }
 
@@ -114,21 +122,21 @@ public final class ScheduleCommand {
 
     @Override
     public Integer call() throws IOException {
-      ScheduleState state;
+      ScheduleResponse response;
       try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
-        state = new ScheduleClient(connection.getSession(), timeout).readSchedule().join().state();
+        response = new ScheduleClient(connection.getSession(), timeout).readSchedule().join();
       }
-      TradingSchedule schedule = state.choice().schedule();
+      TradingSchedule schedule = response.state().choice().schedule();
       if (format != null) {
         try (RowWriter rows = format.openRowWriter(getOut(), "phase", "time", "local_time")) {
-          ScheduledPhase.listUpcoming(schedule, Instant.now())
+          ScheduledPhase.listUpcoming(response)
               .forEach(next -> rows.writeRow(next.phase(), next.time(), next.localTime()));
         }
       } else if (schedule != null) {
         getOut().print(ScheduleFile.formatSchedule(schedule));
         getOut().flush();
       }
-      printPosition(state);
+      printPosition(response);
       return ExitCode.SUCCESS;
     }
   }
