@@ -3,6 +3,7 @@
 - [The dashboard did not mention archived days](dashboard-archived-orders.md)
 - ["Latest fills" omitted newer fills](dashboard-latest-fills.md)
 - [The dashboard hid live orders](dashboard-live-orders.md)
+- [Nine misleading views of the dashboard](dashboard-misleading-views.md)
 - [The dashboard showed partial sums as totals](dashboard-partial-sums.md)
 - [Closed connections and instrument lists escaped a credential's share](requests-outside-the-share.md)
 - [One credential could exhaust the HTTP port](http-shares.md)

@@ -213,6 +213,10 @@ test("shows an outage, the recovery and a revocation", async () => {
   await waitForText(page, "#blocking", "Settlement waits for shards 0, 1, 2, 3");
   await waitForText(page, "main > :first-child", "start matching-1, matching-2");
   await saveScreenshot(page, "outage");
+  await waitForText(firmPage, "#health", "Outage");
+  await waitForText(firmPage, "#problems", "The ledger does not answer");
+  await page.getByLabel("Phase").selectOption("halted");
+  await waitForText(page, "#market-result h3", "the phase of 2,400 instruments is unknown");
 
   runCommand("up ledger-1 ledger-2 ledger-3");
   await waitForText(page, "#nodes li", "leader");
@@ -229,6 +233,7 @@ test("shows an outage, the recovery and a revocation", async () => {
 
   runCommand("revoke dashboard");
   await waitForText(page, "#sign-in", "the token is not valid");
+  assert.throws(() => runCommand("dashboard"), /has been revoked; run 'rivanne credential/);
 });
 
 // All shards of this cluster share their nodes, so the test edits a real response.
@@ -303,4 +308,60 @@ test("lists a bust beside its fill", async () => {
 
   await waitForText(page, "tr", "bustRV00071buybuy");
   await waitForText(page, "tr", "fillRV00071buybuy");
+});
+
+test("shows an order's limit and bust in full, with times in UTC", async () => {
+  const token = issueToken("zone --firms all --read-only");
+  const page = await openPage(`${signInUrl.origin}/#token=${token}`, {
+    timezoneId: "Asia/Tokyo",
+    viewport: { width: 1280, height: 800 },
+  });
+  await submitLookup(page, "7", "buy");
+
+  await waitForText(page, "th", "Limit");
+  await waitForText(page, "tr", "bustRV00071buybuy3.0000-5");
+  await waitForText(page, "#summary", /\d UTC$/);
+  await waitForText(page, ".caption", " UTC.");
+  const orderRows = page.locator("#lookup-result .rows").first();
+  assert.equal(await orderRows.evaluate((rows) => rows.scrollWidth - rows.clientWidth), 0);
+});
+
+test("lists a split between the fills", async () => {
+  const page = await openOperatorPage("splits");
+  for (const terms of ["5 --side sell", "6 --side buy"]) {
+    runCommand(
+      `order submit --firm ${terms} --instrument RV0008 --price 3 --quantity 10 --client-order-id s`,
+    );
+  }
+  runCommand("instrument split RV0008 --ratio 3:2 --venue-account 10 --day 3 --id s");
+  runCommand("day close 2");
+
+  const splitRow = page.locator("#lookup-result tr", { hasText: "splitRV00085" });
+  while ((await splitRow.count()) === 0) {
+    await submitLookup(page, "6");
+    await waitForText(page, "tr", "fillRV0008");
+  }
+  assert.match(await splitRow.locator("+ tr").textContent(), /fillRV0008/);
+});
+
+test("keeps a table's position and focus across polls", async () => {
+  const page = await openOperatorPage("scroll");
+  await page.setViewportSize({ width: 390, height: 800 });
+  const rows = page.locator("#market-result .rows");
+  await rows.evaluate((element) => {
+    element.scrollTo(40, 30);
+    element.focus();
+  });
+  const table = await rows.locator("table").elementHandle();
+
+  await page.waitForFunction((element) => !element.isConnected, table);
+
+  assert.deepEqual(
+    await rows.evaluate((element) => [
+      element.scrollLeft,
+      element.scrollTop,
+      element === document.activeElement,
+    ]),
+    [40, 30, true],
+  );
 });

@@ -19,6 +19,7 @@ function createPageReader(allFills, pageSize) {
     return {
       fills: fills.slice(Number(cursor), endIndex),
       busts: [],
+      splits: [],
       next_cursor: String(endIndex),
       has_more: endIndex < fills.length,
     };
@@ -42,7 +43,12 @@ for (const [name, fills, pageSize] of [
 }
 
 test("lists a bust before its fill", async () => {
-  const page = { fills: createFills(7, 1, 1), busts: createFills(9, 1, 1), has_more: false };
+  const page = {
+    fills: createFills(7, 1, 1),
+    splits: [],
+    busts: createFills(9, 1, 1),
+    has_more: false,
+  };
 
   const { fills } = await findLatestFills(async () => page, 1, 9);
 

@@ -45,7 +45,9 @@
  * @property {{name: string, firms: string}} credential
  * @property {{orders: Row[], archived_through_day: number | null}} orders
  * @property {{from_epoch: number, to_epoch: number, lines: Row[]}} statement
- * @property {{fills: Row[], busts: Row[], next_cursor: string, has_more: boolean}} fills
+ * @property {Record<"fills" | "busts" | "splits", Row[]> & Page} fills
+ *
+ * @typedef {{next_cursor: string, has_more: boolean}} Page
  *
  * @typedef {{firms: Row[], firm_count: number, stale_shards: number[]}} CreditWarnings
  *

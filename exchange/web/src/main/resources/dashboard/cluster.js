@@ -241,5 +241,5 @@ function abbreviateName(name) {
  * @returns {string}
  */
 function formatTime(status) {
-  return new Date(status.time_ms).toLocaleTimeString("en-GB");
+  return `${new Date(status.time_ms).toLocaleTimeString("en-GB", { timeZone: "UTC" })} UTC`;
 }

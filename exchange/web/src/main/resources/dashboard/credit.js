@@ -3,7 +3,7 @@
 import { fetchResource } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { formatQuantity, formatShards } from "./format.js";
-import { createTable } from "./table.js";
+import { createTable, updateTable } from "./table.js";
 
 const POLL_INTERVAL_MS = 2000;
 const COLUMNS = {
@@ -33,9 +33,7 @@ async function updateWarnings() {
       firms.length < firm_count ? `the highest ${firms.length}` : "",
       stale_shards.length > 0 ? `outdated on ${formatShards(stale_shards)}` : "",
     ];
-    const scrollTop = output.querySelector(".rows")?.scrollTop ?? 0;
-    output.replaceChildren(createTable(title.filter(Boolean).join(" · "), COLUMNS, firms));
-    output.querySelector(".rows")?.scrollTo(0, scrollTop);
+    updateTable(output, createTable(title.filter(Boolean).join(" · "), COLUMNS, firms));
   } catch (error) {
     const { message } = /** @type {Error} */ (error);
     output.replaceChildren(createElement("p", "error", `Credit usage is unavailable: ${message}`));

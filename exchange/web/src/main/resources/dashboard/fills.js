@@ -1,4 +1,4 @@
-// Finds a firm's latest fills and busts through an API that pages only forward.
+// Finds a firm's latest fills, busts and splits through an API that pages only forward.
 
 /** @import {Resources, Row} from "./api.js" */
 
@@ -74,13 +74,31 @@ export async function findLatestFills(
  * @returns {Row[]} newest first
  */
 function selectLatest(fills) {
+  // A split has no time, so it takes that of the latest fill up to its epoch.
   return fills
-    .toSorted(
+    .map((row) => ({
+      row,
+      time:
+        row.event === "split" ? findLatestTime(fills, Number(row.epoch)) : String(row.time ?? ""),
+    }))
+    .sort(
       (left, right) =>
-        String(right.time ?? "").localeCompare(String(left.time ?? "")) ||
-        Number(right.epoch) - Number(left.epoch),
+        right.time.localeCompare(left.time) || Number(right.row.epoch) - Number(left.row.epoch),
     )
-    .slice(0, MAX_FILL_COUNT);
+    .slice(0, MAX_FILL_COUNT)
+    .map(({ row }) => row);
+}
+
+/**
+ * @param {Row[]} fills
+ * @param {number} lastEpoch
+ * @returns {string} empty if no fill up to that epoch has a time
+ */
+function findLatestTime(fills, lastEpoch) {
+  const times = fills
+    .filter((fill) => Number(fill.epoch) <= lastEpoch)
+    .map((fill) => String(fill.time ?? ""));
+  return times.sort().at(-1) ?? "";
 }
 
 /**
@@ -103,8 +121,11 @@ async function readRange(readPage, fromEpoch, toEpoch, deadlineMs, canSplit) {
       to_epoch: String(toEpoch),
       cursor,
     });
-    const busts = page.busts.map((bust) => ({ ...bust, event: "bust" }));
-    fills = selectLatest([...busts.toReversed(), ...page.fills.toReversed(), ...fills]);
+    const corrections = [
+      ...page.busts.map((bust) => ({ ...bust, event: "bust", quantity: -Number(bust.quantity) })),
+      ...page.splits.map((split) => ({ ...split, event: "split", quantity: split.change })),
+    ];
+    fills = selectLatest([...corrections.toReversed(), ...page.fills.toReversed(), ...fills]);
     if (!page.has_more) {
       return { fills, isComplete: true };
     }

@@ -21,7 +21,7 @@ export async function runLookup(values) {
   const ids = { client_order_id: values.client_order_id, order_id: values.order_id.trim() };
   output.replaceChildren(createElement("p", "", "Reading…"));
   const scope = query.instrument ? `only ${query.instrument}` : "all instruments";
-  const time = new Date().toLocaleString("en-GB");
+  const time = `${new Date().toLocaleString("en-GB", { timeZone: "UTC" })} UTC`;
   const caption = `Firm ${query.firm}, ${scope}, as of ${time}. Look up again to refresh.`;
   const lookup =
     ids.client_order_id || ids.order_id
@@ -47,7 +47,7 @@ async function describeOrders(query) {
     reason: "Reason",
     cancel_cause: "Cancel cause",
     side: "Side",
-    price: "Price",
+    price: "Limit",
     filled_quantity: "Filled",
     remaining_quantity: "Remaining",
     time: "Accepted",
@@ -67,7 +67,15 @@ async function describeOrders(query) {
       ),
     );
   }
-  return [table];
+  // An order's filled quantity includes its busted fills, and its limit is not its fills' price.
+  const filledOrder = orders.findLast((order) => Number(order.filled_quantity) > 0);
+  if (!filledOrder) {
+    return [table];
+  }
+  const fills = fetchResource("statement", { firm: query.firm }).then((range) =>
+    describeFills({ firm: query.firm, instrument: String(filledOrder.instrument) }, range),
+  );
+  return [table, createSection("Fills", fills)];
 }
 
 /**
@@ -117,7 +125,7 @@ async function describeLiveOrders(query) {
     client_order_id: "Client order ID",
     order_id: "Order ID",
     side: "Side",
-    price: "Price",
+    price: "Limit",
     remaining_quantity: "Remaining",
     time: "Accepted",
   };

@@ -4,6 +4,7 @@ import { ApiError, fetchResource, getToken, setToken } from "./api.js";
 import { ClusterView, renderHealth, renderProblems } from "./cluster.js";
 import { pollCredit } from "./credit.js";
 import { getElement, handleSubmit } from "./dom.js";
+import { formatQuantity } from "./format.js";
 import { runLookup } from "./lookup.js";
 import { pollMarket, updateInstruments } from "./market.js";
 
@@ -62,9 +63,28 @@ async function updateClusterView() {
 async function updateFirmView() {
   const { name, firms } = await fetchResource("credential");
   showPage(true);
-  renderHealth("up", "Connected");
-  renderProblems([]);
+  const problems = await findOutages();
+  renderHealth(problems.length > 0 ? "down" : "up", problems.length > 0 ? "Outage" : "Connected");
+  renderProblems(problems);
   getElement("summary").textContent = `${name} · firms ${firms}`;
+}
+
+/** @returns {Promise<string[]>} what a firm's credential can tell of the shards and the ledger */
+async function findOutages() {
+  const [shardProblems, ledgerProblems] = await Promise.all([
+    fetchResource("instruments", { limit: "1" }).then(
+      ({ state_counts: { unknown } }) =>
+        unknown > 0
+          ? [`The shards of ${formatQuantity(unknown, "instrument")} do not answer.`]
+          : [],
+      (error) => [`The shards do not answer: ${error.message}`],
+    ),
+    fetchResource("schedule").then(
+      () => [],
+      (error) => [`The ledger does not answer: ${error.message}`],
+    ),
+  ]);
+  return [...shardProblems, ...ledgerProblems];
 }
 
 /** @param {boolean} signedIn */

@@ -2,8 +2,8 @@
 
 import { fetchResource } from "./api.js";
 import { createElement, getElement } from "./dom.js";
-import { formatCount } from "./format.js";
-import { createTable } from "./table.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { createTable, updateTable } from "./table.js";
 
 /** @import {Instrument, Row} from "./api.js" */
 
@@ -58,9 +58,12 @@ export async function updateInstruments() {
     );
     const title =
       instruments.length < MAX_ROW_COUNT ? "Instruments" : `First ${MAX_ROW_COUNT} instruments`;
-    const scrollTop = output.querySelector(".rows")?.scrollTop ?? 0;
-    output.replaceChildren(createTable(title, COLUMNS, instruments.map(createRow)));
-    output.querySelector(".rows")?.scrollTo(0, scrollTop);
+    const unknownCount = form.get("state") ? (state_counts.unknown ?? 0) : 0;
+    const notice =
+      unknownCount > 0
+        ? ` · the phase of ${formatQuantity(unknownCount, "instrument")} is unknown`
+        : "";
+    updateTable(output, createTable(title + notice, COLUMNS, instruments.map(createRow)));
   } catch (error) {
     const { message } = /** @type {Error} */ (error);
     getElement("phase-counts").replaceChildren();

@@ -51,6 +51,23 @@ export function createTable(title, columns, rows) {
 }
 
 /**
+ * Keeps the scrolled element of the table in `output`, and with it the position and the focus.
+ *
+ * @param {HTMLElement} output
+ * @param {HTMLElement} table from {@link createTable}
+ */
+export function updateTable(output, table) {
+  const rows = output.querySelector(".rows");
+  const newRows = table.querySelector(".rows");
+  if (rows && newRows) {
+    output.querySelector("h3")?.replaceWith(table.children[0]);
+    rows.replaceChildren(...newRows.children);
+  } else {
+    output.replaceChildren(table);
+  }
+}
+
+/**
  * @param {string} key
  * @param {string} text
  * @returns {HTMLElement}
