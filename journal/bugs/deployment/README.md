@@ -5,6 +5,7 @@
 - [A blocked standard error, and a stopped warm-up](blocked-standard-error.md)
 - [`bundle` wrote the address of a replaced machine](bundle-after-a-missed-replacement.md)
 - [A refused replacement started a second process](conflicting-replacements.md)
+- [The operator's certificate expired unnoticed, and `status` then reported an outage](expired-operator-certificate.md)
 - [Two builds of cluster version 4 accepted each other](first-builds-of-version-4.md)
 - [The first `up` left proxied nodes unformatted for good](format-of-proxied-nodes.md)
 - [A stopping node lost its last log line](last-line-at-exit.md)

@@ -56,6 +56,11 @@ public record ClusterDirectory(Path root) {
     return root.resolve("nodes");
   }
 
+  /** Returns the bundle of a node or of the operator. */
+  public ClusterDirectory getBundle(String name) {
+    return new ClusterDirectory(root.resolve("bundles", name));
+  }
+
   public Path getNodeDirectory(String nodeName) {
     return getNodesDirectory().resolve(nodeName);
   }

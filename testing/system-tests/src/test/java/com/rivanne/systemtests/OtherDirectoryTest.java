@@ -1,5 +1,6 @@
 package com.rivanne.systemtests;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.configuration.ClusterDirectory;
@@ -80,6 +81,22 @@ class OtherDirectoryTest extends UpFixture {
       assertThat(commands.runInProcess(addition, option).assertExitCode(2).stderr())
           .contains("with other options");
     }
+  }
+
+  @Test
+  void shouldNameAnExpiredOperatorCertificateAndRenewItInTheBundle() throws IOException {
+    CertificateAuthority.renewCertificate(
+        cluster, ClusterFileReader.readDeployment(cluster), "operator", Duration.ofMinutes(-1));
+    Path certificateFile = new CertificateFiles(cluster).getCertificateFile("operator");
+    assertThat(commands.runInProcess("status").assertExitCode(1).stderr())
+        .contains(certificateFile + " expired at", "rivanne renew operator");
+    commands.runInProcess("renew operator --days 1").assertSuccess();
+    commands.runInProcess("bundle").assertSuccess();
+
+    assertThat(commands.runInProcess("renew").assertSuccess().stderr()).contains("each copy");
+
+    assertThat(new CertificateFiles(cluster.getBundle("operator")).getCertificateFile("operator"))
+        .hasSameTextualContentAs(certificateFile);
   }
 
   @Test

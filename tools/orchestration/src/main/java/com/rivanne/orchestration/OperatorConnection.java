@@ -46,6 +46,7 @@ public final class OperatorConnection implements AutoCloseable {
     try {
       resolver = new ClusterFileResolver(directory);
       credential = new CertificateFiles(directory).readCredential(NodeCredential.OPERATOR_NAME);
+      new CertificateFiles(directory).checkUnexpired(NodeCredential.OPERATOR_NAME);
     } finally {
       tlsLibrary.join();
     }

@@ -1,5 +1,7 @@
 package com.rivanne.configuration.security;
 
+import com.rivanne.console.CommandException;
+import java.time.Instant;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.DurableFiles;
 import com.rivanne.console.InputException;
@@ -56,6 +58,16 @@ public final class CertificateFiles {
     }
   }
 
+  /** Throws if the certificate of {@code name} has expired, since every node then refuses it. */
+  public void checkUnexpired(String name) throws IOException {
+    Instant expiryTime = readCertificate(name).getNotAfter().toInstant();
+    if (expiryTime.isBefore(Instant.now())) {
+      throw new CommandException(
+          "%s expired at %s; run 'rivanne renew %s' in the directory that has credentials/ca.key, and copy the file here"
+              .formatted(getCertificateFile(name), expiryTime, name));
+    }
+  }
+
   public boolean hasCertificate(String name) {
     return FileStatus.exists(getCertificateFile(name));
   }
@@ -105,7 +117,7 @@ public final class CertificateFiles {
     }
   }
 
-  private Path getCertificateFile(String name) {
+  public Path getCertificateFile(String name) {
     return directory.resolve(name + ".crt");
   }
 

@@ -56,17 +56,13 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
             getHost(node),
             deployment.getFailureDomain(node),
             deployment.config().getGroupIds(node.id()).size(),
-            getBundle(node.name()).root().toString());
+            source.getBundle(node.name()).root().toString());
       }
     }
   }
 
-  private ClusterDirectory getBundle(String name) {
-    return new ClusterDirectory(source.root().resolve("bundles", name));
-  }
-
   private ClusterDirectory writeCommonFiles(String name) throws IOException {
-    ClusterDirectory bundle = getBundle(name);
+    ClusterDirectory bundle = source.getBundle(name);
     copyFile(source.getConfigFile(), bundle);
     copyFile(source.getInstrumentFile(), bundle);
     if (FileStatus.exists(source.getRestoreFile())) {

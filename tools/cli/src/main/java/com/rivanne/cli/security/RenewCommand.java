@@ -1,5 +1,7 @@
 package com.rivanne.cli.security;
 
+import com.rivanne.console.input.TextFiles;
+import com.rivanne.configuration.DurableFiles;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.configuration.ClusterDirectory;
@@ -58,6 +60,7 @@ public final class RenewCommand extends ClusterCommand {
     // First, because the nodes refuse an operator whose certificate has expired.
     if (names.isEmpty() || names.contains(NodeCredential.OPERATOR_NAME)) {
       renewCertificate(ClusterFileReader.readDeployment(directory), NodeCredential.OPERATOR_NAME);
+      updateOperatorBundle(directory);
     }
     List<String> failures;
     try (OperatorConnection connection = OperatorConnection.open(directory)) {
@@ -72,6 +75,19 @@ public final class RenewCommand extends ClusterCommand {
     }
     getErr().println("Renewed for " + dayCount + " days");
     return ExitCode.SUCCESS;
+  }
+
+  private void updateOperatorBundle(ClusterDirectory directory) throws IOException {
+    String name = NodeCredential.OPERATOR_NAME;
+    var bundleFiles = new CertificateFiles(directory.getBundle(name));
+    if (bundleFiles.hasCertificate(name)) {
+      DurableFiles.writePrivateFile(
+          bundleFiles.getCertificateFile(name),
+          TextFiles.readText(new CertificateFiles(directory).getCertificateFile(name)));
+      getErr()
+          .println(
+              "Updated the operator's bundle; copy its credentials/operator.crt to each copy of that bundle");
+    }
   }
 
   private List<NodeConfig> selectNodes(Deployment deployment) {
