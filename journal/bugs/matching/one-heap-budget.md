@@ -19,7 +19,7 @@ compared with the real heap, and that took a constant for all caches.
    | Cached and unwritten blocks, key buffers, index tables, spans | Counted at their real size |
    | A leader's queues and tables of requests in flight | Counted, and freed after 2 s without an entry |
    | Highest and unindexed IDs, [bounds of closed days](../history/bounds-of-closed-days.md), busts | Counted as filters, with their snapshots and backup, and at a start |
-   | Unsettled fills, sessions, stored rejections, closing prices | Counted as books (`ShardHeap`) |
+   | Unsettled fills, streams, aliases, sessions, stored rejections, closing prices, fill samples | Counted as books (`ShardHeap`) |
    | Snapshots that peers download | Take from the share of those caches. A further upload waits unless it fits. |
 
 2. *The live heap has a limit of its own* (`LiveHeapMonitor`), so a use that nobody has counted causes `busy`.
@@ -39,4 +39,4 @@ and `HeapEstimateTest` on real nodes. `scripts/soak/measure-heap` makes the same
 for up to a twentieth of its time. A small heap answers a storm of retries with more searches.
 
 **Not covered.** A replica must apply what its group has committed. So a node whose heap is smaller than its peers' can still run out of it while it replays its log or catches up
-(`HeapLimitTest.shouldRefuseAStartWhoseDownloadsExceedTheHeap`). A shard's streams, aliases, fill samples and unconfirmed requests are bounded, and only the live limit counts them. Cancels pass a full heap, and their IDs still add to filters and bounds.
+(`HeapLimitTest.shouldRefuseAStartWhoseDownloadsExceedTheHeap`). Cancels pass a full heap, and their IDs still add to filters and bounds.

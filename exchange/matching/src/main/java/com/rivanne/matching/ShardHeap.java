@@ -4,11 +4,11 @@ import com.rivanne.matching.book.OrderStore;
 import com.rivanne.replication.HeapUsage;
 
 /** Sums the heap of a shard's parts. New state that grows needs one line here. */
-public final class ShardHeap {
+final class ShardHeap {
   private ShardHeap() {}
 
-  public static HeapUsage estimateHeapUsage(ShardState shard) {
-    OrderStore orders = shard.getOrders();
+  static HeapUsage estimateHeapUsage(ShardComponents shard) {
+    OrderStore orders = shard.markets.getOrders();
     var books =
         new HeapUsage(
             0,
@@ -18,17 +18,21 @@ public final class ShardHeap {
             orders.estimateCopyBytes());
     // A snapshot copies these parts whole.
     long copiedBytes =
-        shard.getCheckpoints().estimateHeapBytes()
-            + shard.estimateCreditBytes()
-            + shard.getEpochs().estimateHeapBytes()
-            + shard.getCommands().getSessions().estimateHeapBytes()
-            + shard.getReferenceRejections().estimateHeapBytes()
-            + shard.getDays().getPrematureRequests().estimateHeapBytes()
-            + shard.getDays().getUsedIdRejections().estimateHeapBytes()
-            + shard.getDays().getIdReuseDays().estimateHeapBytes()
-            + shard.getAuctions().getClosingPrices().estimateHeapBytes();
+        shard.checkpoints.estimateHeapBytes()
+            + shard.engine.getExposures().estimateHeapBytes()
+            + shard.epochs.estimateHeapBytes()
+            + shard.streams.estimateHeapBytes()
+            + shard.aliases.estimateHeapBytes()
+            + shard.commands.getSessions().estimateHeapBytes()
+            + shard.referenceRejections.estimateHeapBytes()
+            + shard.days.getPrematureRequests().estimateHeapBytes()
+            + shard.days.getUsedIdRejections().estimateHeapBytes()
+            + shard.days.getIdReuseDays().estimateHeapBytes()
+            + shard.auctions.getClosingPrices().estimateHeapBytes()
+            + shard.unconfirmedRequests.estimateHeapBytes()
+            + shard.fillLocator.estimateHeapBytes();
     var copiedParts =
         new HeapUsage(0, 0, copiedBytes, OrderStore.ENCODED_COPY_COUNT * copiedBytes, copiedBytes);
-    return books.addUsage(copiedParts).addUsage(shard.getHistory().estimateHeapUsage());
+    return books.addUsage(copiedParts).addUsage(shard.history.estimateHeapUsage());
   }
 }

@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.replication.HeapUsage;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
@@ -156,8 +157,8 @@ public final class ShardState {
     return shard.engine.getExposures().getCredit();
   }
 
-  public long estimateCreditBytes() {
-    return shard.engine.getExposures().estimateHeapBytes();
+  public HeapUsage estimateHeapUsage() {
+    return ShardHeap.estimateHeapUsage(shard);
   }
 
   public RevocationTable getRevocations() {

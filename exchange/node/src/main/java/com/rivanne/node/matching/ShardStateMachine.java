@@ -14,7 +14,6 @@ import com.rivanne.history.index.HashKey;
 import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
-import com.rivanne.matching.ShardHeap;
 import com.rivanne.matching.ShardState;
 import com.rivanne.matching.auction.OrderRefusal;
 import com.rivanne.node.sealing.SealableShard;
@@ -150,7 +149,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   @Override
   public HeapUsage estimateHeapUsage() {
     long leaderBytes = leader == null ? 0 : leader.getPipeline().estimateHeapBytes();
-    return ShardHeap.estimateHeapUsage(state).addUsage(HeapUsage.forCache(leaderBytes));
+    return state.estimateHeapUsage().addUsage(HeapUsage.forCache(leaderBytes));
   }
 
   @Override
