@@ -42,17 +42,19 @@ for (const [name, fills, pageSize] of [
   });
 }
 
-test("lists a bust before its fill", async () => {
-  const page = {
-    fills: createFills(7, 1, 1),
-    splits: [],
-    busts: createFills(9, 1, 1),
-    has_more: false,
-  };
+test("lists a bust and a split before their fill, with their signs", async () => {
+  const fill = { epoch: 7, quantity: 5, time: "09:00" };
+  const bust = { epoch: 9, quantity: 5, time: "09:01" };
+  const split = { epoch: 8, change: -2 };
+  const page = { fills: [fill], busts: [bust], splits: [split], has_more: false };
 
   const { fills } = await findLatestFills(async () => page, 1, 9);
 
-  assert.deepEqual(fills, [{ ...page.busts[0], event: "bust" }, page.fills[0]]);
+  assert.deepEqual(fills, [
+    { ...bust, event: "bust", quantity: -5 },
+    { ...split, event: "split", quantity: -2 },
+    fill,
+  ]);
 });
 
 test("reports a timeout instead of an empty list", async () => {

@@ -1,6 +1,5 @@
 package com.rivanne.matching;
 
-import com.rivanne.replication.HeapUsage;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
@@ -25,6 +24,7 @@ import com.rivanne.matching.credit.ShardCredit;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.replication.CapturedSnapshot;
+import com.rivanne.replication.HeapUsage;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.Arrays;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package com.rivanne.systemtests;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.configuration.ClusterDirectory;
@@ -15,6 +14,7 @@ import com.rivanne.deployment.security.CertificateAuthority;
 import com.rivanne.orchestration.NodeProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

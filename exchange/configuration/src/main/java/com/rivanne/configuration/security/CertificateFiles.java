@@ -1,9 +1,8 @@
 package com.rivanne.configuration.security;
 
-import com.rivanne.console.CommandException;
-import java.time.Instant;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.DurableFiles;
+import com.rivanne.console.CommandException;
 import com.rivanne.console.InputException;
 import com.rivanne.console.input.TextFiles;
 import com.rivanne.storage.local.FileStatus;
@@ -19,6 +18,7 @@ import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Base64;
 
 /** The PEM files {@code NAME.crt} and {@code NAME.key} in a cluster's credential directory. */

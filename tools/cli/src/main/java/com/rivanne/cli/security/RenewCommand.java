@@ -1,17 +1,17 @@
 package com.rivanne.cli.security;
 
-import com.rivanne.console.input.TextFiles;
-import com.rivanne.configuration.DurableFiles;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.Deployment;
+import com.rivanne.configuration.DurableFiles;
 import com.rivanne.configuration.PidFile;
 import com.rivanne.configuration.security.CertificateFiles;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
+import com.rivanne.console.input.TextFiles;
 import com.rivanne.deployment.security.CertificateAuthority;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.orchestration.OperatorConnection;

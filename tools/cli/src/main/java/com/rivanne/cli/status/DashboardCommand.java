@@ -1,13 +1,10 @@
 package com.rivanne.cli.status;
 
-import com.rivanne.orchestration.OperatorConnection;
-import com.rivanne.operator.credential.CredentialClient;
-import com.rivanne.cluster.credential.CredentialTable;
-import com.rivanne.cluster.credential.Credential;
-import java.time.Duration;
 import com.rivanne.cli.common.ClusterCommand;
 import com.rivanne.client.ClientCredential;
 import com.rivanne.cluster.Role;
+import com.rivanne.cluster.credential.Credential;
+import com.rivanne.cluster.credential.CredentialTable;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.ClusterFileReader;
 import com.rivanne.configuration.Deployment;
@@ -15,7 +12,10 @@ import com.rivanne.configuration.Listener;
 import com.rivanne.configuration.security.InitialCredentials;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
+import com.rivanne.operator.credential.CredentialClient;
+import com.rivanne.orchestration.OperatorConnection;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
