@@ -328,6 +328,15 @@ class SlowListenerTest {
           }
         };
     fixture.awaitValue(connectClient().subscribeMarketData(List.of("AAA"), listener));
+    // An instrument's events start with its snapshot.
+    ByteWriter events = new ByteWriter();
+    MarketEvent.appendTo(events, MarketEvent.Kind.SNAPSHOT_START, 0, 0, Side.BUY, 0, 0, 1);
+    MarketEvent.appendTo(events, MarketEvent.Kind.SNAPSHOT_END, 0, 0, Side.BUY, 0, 0, 1);
+    ByteWriter frame = new ByteWriter();
+    new MessageEncoder().writeMarketData(frame, MarketData.wrap(0, 0, events));
+    // The answer to the heartbeat that precedes the subscription arrives first.
+    fixture.runForMs(10);
+    deliverFrame(frame);
     fixture.runForMs(100);
   }
 
