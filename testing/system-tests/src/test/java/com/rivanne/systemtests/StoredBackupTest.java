@@ -66,8 +66,8 @@ class StoredBackupTest extends UpFixture {
     commands.runInProcess("revoke operator").assertSuccess();
     commands.runInProcess("credential operator --firms all").assertSuccess();
     if (version.endsWith("0.4.0")) {
-      // An upgrade step: the default cap of that release let these firms pass their limits.
-      commands.runInProcess("firm limit 7-8 --shard-cap 1000 --timeout 120").assertSuccess();
+      // An upgrade step: the default cap of that release let firm 2 pass its limit.
+      commands.runInProcess("firm limit 2 --shard-cap 5000 --timeout 120").assertSuccess();
     }
     if (!VERSIONS_WITHOUT_ANSWERS.contains(version.getFileName().toString())) {
       checkAnswers(version.resolve("answers.txt"));
