@@ -3,11 +3,9 @@ package com.rivanne.raft;
 import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.Body;
 import com.rivanne.raft.Message.Handshake;
-import com.rivanne.raft.Message.Heartbeat;
 import com.rivanne.raft.Message.HeartbeatResponse;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The hard state and the trust of a replica, and the only sender of its messages.
@@ -37,8 +35,8 @@ final class LocalState {
   private long lastWriteNumber;
   // The write of the current term and membership, or 0 once that is durable.
   private long stateWriteNumber;
-  // The durable membership while only a later one is being written; null while the term is.
-  private @Nullable Membership durableMembership;
+  // While stateWriteNumber is not 0: whether the pending writes change only the membership.
+  private boolean isOnlyMembershipPending;
   // The write that clears the damaged mark, while it is not durable; otherwise 0.
   private long repairWriteNumber;
 
@@ -82,9 +80,7 @@ final class LocalState {
   }
 
   void setMembership(Membership newMembership) {
-    if (stateWriteNumber == 0) {
-      durableMembership = membership;
-    }
+    isOnlyMembershipPending |= stateWriteNumber == 0;
     membership = newMembership;
     peerIds = membership.getPeerIds(config.localId());
     stateWriteNumber = writeHardState();
@@ -126,7 +122,7 @@ final class LocalState {
   }
 
   void persistTerm() {
-    durableMembership = null;
+    isOnlyMembershipPending = false;
     stateWriteNumber = writeHardState();
   }
 
@@ -197,22 +193,11 @@ final class LocalState {
     if (withheldMessages.size() < MAX_WITHHELD_MESSAGES) {
       withheldMessages.add(new WithheldMessage(receiverId, message.copy()));
     }
-    if (durableMembership != null) {
-      sendKeepalive(receiverId, body, durableMembership);
-    }
-  }
-
-  /**
-   * Stands in for a withheld heartbeat or its response, and confirms nothing. A slow sync of a
-   * membership would otherwise end the term, and each new leader restates the membership.
-   */
-  private void sendKeepalive(int receiverId, Body withheld, Membership durable) {
-    if (withheld instanceof Heartbeat heartbeat && durable.isMember(receiverId)) {
-      var body = new Heartbeat(0, heartbeat.lastIndex(), 0, durable, heartbeat.boots());
-      output.send(receiverId, createMessage(receiverId, body));
-    } else if (withheld instanceof HeartbeatResponse response) {
-      var body = new HeartbeatResponse(0, 0, false, response.connectivity(), BootVector.EMPTY);
-      output.send(receiverId, createMessage(receiverId, body));
+    // This answer confirms nothing. Without it, a slow sync of a membership would end the term, and
+    // each new leader restates the membership.
+    if (isOnlyMembershipPending && body instanceof HeartbeatResponse response) {
+      var keepalive = new HeartbeatResponse(0, 0, false, response.connectivity(), BootVector.EMPTY);
+      output.send(receiverId, createMessage(receiverId, keepalive));
     }
   }
 

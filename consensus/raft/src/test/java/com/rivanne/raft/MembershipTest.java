@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 0 to 2 start as the voters, and nodes 3 to 5 are spare. */
 class MembershipTest {
@@ -37,15 +36,23 @@ class MembershipTest {
     assertThat(group.getReplica(0).getMembership().hasReachedTarget()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void shouldReplaceADeadVoterInOneTermBesideASlowDisk(int slowNodeId) {
+  @Test
+  void shouldReplaceALeaderWhoseDiskStallsOnAMembership() {
+    group.getNode(0).diskStalled = true;
+
+    moveGroup(0, 1, 3);
+
+    assertThat(group.getLeader().id).isNotZero();
+  }
+
+  @Test
+  void shouldReplaceADeadVoterInOneTermBesideASlowFollower() {
     group.getNode(2).crashProcess();
     long term = group.getReplica(0).getTerm();
     var placement = new Placement(1, List.of(0, 1, 3));
     group.getLiveNodes().forEach(node -> node.replica.requestPlacement(placement));
 
-    TestNode slowNode = group.getNode(slowNodeId);
+    TestNode slowNode = group.getNode(1);
     slowNode.diskStalled = true;
     for (int syncCount = 0; syncCount < 10; syncCount++) {
       group.runTicks(2 * TestGroup.ELECTION_TICKS);

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -118,6 +119,30 @@ class ZoneRuleTest {
 
     assertThat(MoveSequencer.planNextRevision(current, target, Set.of(1)).config().shardReplicas())
         .containsOnly(List.of(0, 4, 2));
+  }
+
+  @Test
+  void shouldExchangeOnlyAJoiningNodeOfAMovingShard() {
+    assertThat(planMovingShard(List.of(0, 1, 2), List.of(3, 1, 2), List.of(3, 4, 2)))
+        .containsExactly(3, 1, 2);
+    assertThat(planMovingShard(List.of(0, 1, 2), List.of(3, 1, 2), List.of(0, 4, 2)))
+        .containsExactly(0, 1, 2);
+    // Neither a group that grows nor one that violates the rule returns to its voters.
+    assertThat(planMovingShard(List.of(1, 2), List.of(3, 1, 2), List.of(0, 1, 2)))
+        .containsExactly(0, 1, 2);
+    assertThat(planMovingShard(List.of(4, 1, 2), List.of(3, 1, 2), List.of(0, 1, 2)))
+        .containsExactly(0, 1, 2);
+  }
+
+  private List<Integer> planMovingShard(
+      List<Integer> voterIds, List<Integer> configuredIds, List<Integer> targetIds) {
+    Deployment current =
+        deployment.withShardReplicas(Collections.nCopies(SHARD_COUNT, configuredIds));
+    Deployment target = deployment.withShardReplicas(Collections.nCopies(SHARD_COUNT, targetIds));
+    Deployment next = MoveSequencer.planNextRevision(current, target, Set.of());
+    return MoveSequencer.holdMovingShards(current, next, target, Map.of(0, voterIds))
+        .config()
+        .getReplicaNodeIds(0);
   }
 
   @Test

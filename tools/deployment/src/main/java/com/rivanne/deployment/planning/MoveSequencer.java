@@ -35,8 +35,8 @@ public final class MoveSequencer {
   }
 
   /**
-   * Returns {@code next} with each shard that an earlier command has left in a move held back. Such
-   * a shard first completes that move, or returns to its voters if {@code target} does not need it.
+   * Returns {@code next} with each shard that an earlier command has left in a move held back. No
+   * further voter leaves such a shard, but a node that is still joining it can be exchanged.
    *
    * @param voterIdsByShard the voters of those shards
    */
@@ -49,13 +49,18 @@ public final class MoveSequencer {
     voterIdsByShard.forEach(
         (shard, voterIds) -> {
           List<Integer> configuredIds = current.config().getReplicaNodeIds(shard);
-          // With a surplus voter, only a demotion remains, which waits for no download.
-          boolean completesMove =
-              voterIds.size() != configuredIds.size()
-                  || configuredIds.stream()
-                      .filter(id -> !voterIds.contains(id))
-                      .allMatch(target.config().getReplicaNodeIds(shard)::contains);
-          shardReplicas.set(shard, completesMove ? configuredIds : voterIds);
+          if (!shardReplicas
+              .get(shard)
+              .containsAll(configuredIds.stream().filter(voterIds::contains).toList())) {
+            List<Integer> targetIds = target.config().getReplicaNodeIds(shard);
+            List<Integer> withdrawnIds =
+                configuredIds.stream()
+                    .filter(id -> !voterIds.contains(id) && !targetIds.contains(id))
+                    .toList();
+            List<List<Integer>> steps =
+                listAllowedSteps(current, configuredIds, withdrawnIds, targetIds);
+            shardReplicas.set(shard, steps.isEmpty() ? configuredIds : steps.getFirst());
+          }
         });
     return next.withShardReplicas(shardReplicas);
   }
@@ -70,17 +75,29 @@ public final class MoveSequencer {
             .filter(id -> !targetIds.contains(id))
             .sorted(Comparator.comparing(id -> !downNodeIds.contains(id)))
             .toList();
-    List<Integer> joiningIds = targetIds.stream().filter(id -> !currentIds.contains(id)).toList();
+    long joiningCount = targetIds.stream().filter(id -> !currentIds.contains(id)).count();
+    List<List<Integer>> allowedSteps =
+        listAllowedSteps(deployment, currentIds, leavingIds, targetIds);
+    boolean isAnyOrderAllowed = allowedSteps.size() == leavingIds.size() * joiningCount;
+    return isAnyOrderAllowed || allowedSteps.isEmpty() ? targetIds : allowedSteps.getFirst();
+  }
+
+  /** Returns {@code currentIds} after each allowed exchange of one of {@code leavingIds}. */
+  private static List<List<Integer>> listAllowedSteps(
+      Deployment deployment,
+      List<Integer> currentIds,
+      List<Integer> leavingIds,
+      List<Integer> targetIds) {
     List<List<Integer>> allowedSteps = new ArrayList<>();
     for (int leavingId : leavingIds) {
-      for (int joiningId : joiningIds) {
-        if (PlacementPlanner.isMoveAllowed(deployment, currentIds, leavingId, joiningId)) {
+      for (int joiningId : targetIds) {
+        if (!currentIds.contains(joiningId)
+            && PlacementPlanner.isMoveAllowed(deployment, currentIds, leavingId, joiningId)) {
           allowedSteps.add(
               currentIds.stream().map(id -> id == leavingId ? joiningId : id).toList());
         }
       }
     }
-    boolean isAnyOrderAllowed = allowedSteps.size() == leavingIds.size() * joiningIds.size();
-    return isAnyOrderAllowed || allowedSteps.isEmpty() ? targetIds : allowedSteps.getFirst();
+    return allowedSteps;
   }
 }
