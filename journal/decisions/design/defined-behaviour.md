@@ -2,7 +2,10 @@
 
 Fourteen known issues had survived several attempts. Each was examined again from the code and its tests alone, with one question: is there an exact
 rule that ends it and weakens no other promise? For most of the following there are two runs that the venue cannot tell apart, and that need opposite answers.
-[Guarantees](../../../docs/firms/guarantees.md#defined-behaviour) states the results, and each has a plain test.
+Release 0.4.0 listed the results as defined behaviour, each with a plain test.
+
+**Reversed after 0.4.0.** That no rule was found does not keep a promise, and users who read only the known issues were told that none gives a wrong result.
+Each case is a [known issue](../../../README.md#known-issues) again. Its plain test stays, and pins the present behaviour.
 
 | Case | Why no rule exists |
 |---|---|
