@@ -1,6 +1,7 @@
 package com.rivanne.storage.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rivanne.storage.SyncRecord;
 import com.sun.security.auth.module.UnixSystem;
@@ -99,6 +100,18 @@ class SyncRecordSegmentsTest {
       SharedSegment.detachMemory(memory);
       foreign.deleteSegment();
     }
+  }
+
+  @Test
+  void shouldStoreNothingWhereOtherUsersCanWrite() throws IOException {
+    recordBatch(name + "sample", directory, 1);
+    long byteCount = findSegment(name + "sample").byteCount();
+    String privateName = SyncRecordSegments.computeHash(name) + "/" + USER_ID;
+    int key = (int) SyncRecordSegments.computeHash(privateName);
+    SharedSegment.openSegment(key, byteCount, Integer.parseInt("666", 8));
+
+    assertThatThrownBy(() -> recordBatch(name, directory, 1))
+        .hasMessageContaining("another program has created");
   }
 
   private static long recordBatch(String recordName, Path path, long sequence) throws IOException {
