@@ -12,3 +12,7 @@ An independent test (a model) checked that each copy is as strict.
 
 Since 0.4.0, `matching/reconnect_keeps_old_grace_period` fails too, because [each order keeps its period](../gateway/period-of-each-order.md). Its copy is a test of
 that rule, and not of the old one: an order keeps the period of its connection, and a replace gives it the new one.
+
+Since 0.5.0, `storage/non_ascii_path_stops_other_cluster` stops in its set-up, because it waits for a file in `/dev/shm`, and the [sync record](../../bugs/storage/restorable-sync-record.md) is no file.
+Its copy also accepts two new rows of `/proc/sysvipc/shm`; an independent test (a model) found its verdict as strict. A harness that imitates a reboot must now delete those segments.
+`disk_of_earlier_restore` requires the faulty node itself to run, which [refuses that disk](../../bugs/recovery/data-directory-of-another-restore.md); its other nodes and its fills are right.
