@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes 0 to 2 start as the voters, and nodes 3 to 5 are spare. */
@@ -63,6 +64,29 @@ class MembershipTest {
 
     assertThat(group.getReplica(0).getTerm()).isEqualTo(term);
     assertThat(group.getReplica(0).getMembership().voterIds()).containsExactly(0, 1, 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader sends no heartbeat while it syncs a membership",
+      withExceptions = AssertionError.class)
+  void shouldMoveInOneTermWhileEveryVoterSyncsSlowly() {
+    long term = group.getReplica(0).getTerm();
+    var placement = new Placement(1, List.of(0, 1, 3));
+    List<TestNode> voters = List.of(group.getNode(0), group.getNode(1), group.getNode(2));
+    voters.forEach(node -> node.diskStalled = true);
+    group.getLiveNodes().forEach(node -> node.replica.requestPlacement(placement));
+
+    for (int syncCount = 0; syncCount < 20; syncCount++) {
+      group.runTicks(2 * TestGroup.ELECTION_TICKS);
+      for (TestNode node : voters) {
+        node.diskStalled = false;
+        node.syncWrites(Integer.MAX_VALUE);
+        node.diskStalled = true;
+      }
+    }
+
+    assertThat(group.getReplica(0).getTerm()).as("term").isEqualTo(term);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 class RequestRoutingTest {
@@ -34,13 +35,8 @@ class RequestRoutingTest {
 
   @Test
   void shouldDescribeOnlyTheLatestAttemptInARefusalAndGiveTheFirstResultLater() {
-    client.sendOrder(1, 0, 1);
-    fixture.runUntil(() -> shard.appliedRequests.size() == 1);
-    leader.host.killProcess();
-    TestClient restartedClient = fixture.logOn("firm-1");
+    TestClient restartedClient = retryAppliedOrderWithoutALeader();
 
-    restartedClient.sendOrder(1, 0, 1);
-    fixture.runUntil(() -> !restartedClient.results.isEmpty());
     follower.startLeading(0);
     fixture.runForMs(100);
     restartedClient.sendOrder(1, 0, 1);
@@ -48,6 +44,14 @@ class RequestRoutingTest {
 
     assertThat(restartedClient.getReasons()).containsExactly(Reason.NO_LEADER, Reason.NONE);
     assertThat(shard.appliedRequests).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the shard knows of an earlier session's attempt, and it is unreachable",
+      withExceptions = AssertionError.class)
+  void shouldAnswerUnknownForARefusedRetryFromANewSession() {
+    assertThat(retryAppliedOrderWithoutALeader().getReasons()).containsExactly(Reason.TIMEOUT);
   }
 
   @Test
@@ -254,5 +258,17 @@ class RequestRoutingTest {
   private void assertAppliedInOrder(long requestCount) {
     assertThat(shard.appliedRequests.stream().map(RequestRecord::getSequence).toList())
         .isEqualTo(LongStream.rangeClosed(1, requestCount).boxed().toList());
+  }
+
+  /** Returns the new session that has retried. */
+  private TestClient retryAppliedOrderWithoutALeader() {
+    client.sendOrder(1, 0, 1);
+    fixture.runUntil(() -> shard.appliedRequests.size() == 1);
+    leader.host.killProcess();
+    TestClient restartedClient = fixture.logOn("firm-1");
+
+    restartedClient.sendOrder(1, 0, 1);
+    fixture.runUntil(() -> !restartedClient.results.isEmpty());
+    return restartedClient;
   }
 }

@@ -37,6 +37,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
@@ -168,6 +169,34 @@ class ControlsTest {
     List<ExecutionReport> reports = shard.takeReports();
     assertThat(reports).hasSize(20_001);
     assertThat(reports.getLast().getFirm()).as("firm of the last report").isEqualTo(2);
+    assertThat(shard.getSuspensionCount() - suspensionCount).isGreaterThanOrEqualTo(20_000 / 512);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A mass cancel suspends its shard's log entry until it is complete",
+      withExceptions = AssertionError.class)
+  void shouldDecideAnotherInstrumentDuringALargeMassCancel() {
+    submitOrders(20_000, index -> createBuy("b" + index, 1, 100));
+    OrderRequest otherOrder = createBuy("other", 1, 100).setFirm(2).setInstrumentId(2);
+
+    shard.submitRequests(List.of(createMassCancel("mass").setInstrumentId(0), otherOrder));
+
+    assertThat(shard.takeReports().getLast().getFirm()).as("firm of the last report").isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One order's fills are applied without yielding the event loop",
+      withExceptions = AssertionError.class)
+  void shouldYieldDuringTheFillsOfOneOrder() {
+    submitOrders(20_000, index -> createBuy("b" + index, 1, 100));
+    shard.awaitWorkers();
+    int suspensionCount = shard.getSuspensionCount();
+
+    shard.submitRequest(createSell("sweep", 20_000, 100).setFirm(2));
+
+    assertThat(shard.takeReports().getLast().getFillSequence()).isEqualTo(20_000);
     assertThat(shard.getSuspensionCount() - suspensionCount).isGreaterThanOrEqualTo(20_000 / 512);
   }
 

@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import com.rivanne.cluster.control.FirmControl;
+import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With the default cap no order passes a limit, and no order that fits is rejected. */
@@ -220,6 +222,24 @@ class CreditBoundTest {
     shard.applyCommand(new EndAuctions(List.of(shard.getStatus(0).auction().id())));
 
     assertThat(venue.sumExposure(1).gross()).isLessThanOrEqualTo(LIMIT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A sell has no highest price; see journal/bugs/matching/order-valuation.md",
+      withExceptions = AssertionError.class)
+  void shouldStayWithinTheValueLimitWhenAnAuctionEndsAboveItsReferencePrice() {
+    TestShard shard = venue.getShard(0);
+    shard.applyCommand(new SetFirmControl(FirmSet.of(1), FirmControl.MAX_ORDER_VALUE, LIMIT));
+    shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
+    shard.submitRequest(createSell("a", LIMIT / 100, 100));
+    shard.submitRequest(createBuy("bid", LIMIT, 200).setFirm(2));
+
+    shard.applyCommand(new EndAuctions(List.of(shard.getStatus(0).auction().id())));
+
+    assertThat(shard.takeReports())
+        .filteredOn(report -> report.getFirm() == 1)
+        .allMatch(report -> report.getPrice() * report.getQuantity() <= LIMIT);
   }
 
   @Test

@@ -114,6 +114,10 @@ final class TestShard implements ReportSink {
     return replica.getTaskCount("history-query");
   }
 
+  int getLookupTaskCount() {
+    return replica.getTaskCount("history-lookup");
+  }
+
   int getSuspensionCount() {
     return suspensionCount;
   }

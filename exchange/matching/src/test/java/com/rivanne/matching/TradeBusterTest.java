@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TradeBusterTest {
@@ -324,6 +325,20 @@ class TradeBusterTest {
         .isEqualTo(new FirmExposure(300, 300, 0, 1000, 0));
     assertThat(shard.getState().getCredit().describeFirm(2))
         .isEqualTo(new FirmExposure(0, 0, 0, 1000, 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bust is not checked against the credit limits",
+      withExceptions = AssertionError.class)
+  void shouldKeepTheNetExposureWithinItsLimitWhenAnOffsettingFillIsBusted() {
+    shard.submitRequests(List.of(createSell("s1", 7, 100), createBuy("b1", 7, 100).setFirm(2)));
+    shard.submitRequests(List.of(createSell("s2", 7, 100).setFirm(2), createBuy("b2", 7, 100)));
+    shard.applyCommand(new SetCreditLimits(FirmSet.of(1), 0, 500, 0, 1));
+
+    bustFill(1);
+
+    assertThat(shard.getState().getCredit().describeFirm(1).getNet()).isBetween(-500L, 500L);
   }
 
   private void bustFill(long sequence) {

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timing of cancel-on-disconnect, and the controls that gateways take part in. */
@@ -466,20 +467,20 @@ class ControlScenarioTest {
 
   @Test
   void shouldAdmitOneBurstOnEachGatewayAndThenWaitUntilTheRateCoversBoth() {
-    RivanneClient first = scenario.connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
-    setMaxRate(5);
-    List<CompletableFuture<Result>> results = new ArrayList<>();
+    assertThat(submitBurstsOnTwoGateways(5)).isEqualTo(10);
 
-    for (int index = 0; index < 30; index++) {
-      results.add(first.submitRequest(createOrder("first" + index)));
-      results.add(observer.submitRequest(createOrder("second" + index)));
-    }
-
-    assertThat(results.stream().map(scenario::awaitResult).filter(Result::isFinal)).hasSize(10);
     scenario.runFor(Duration.ofMillis(700));
     assertThat(submitOrder(observer, "early")).isEqualTo(Reason.RATE_LIMITED);
     scenario.runFor(Duration.ofMillis(700));
     assertThat(submitOrder(observer, "late")).isNotEqualTo(Reason.RATE_LIMITED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No order waits for the usage of other gateways",
+      withExceptions = AssertionError.class)
+  void shouldAdmitOneBurstOverAllGateways() {
+    assertThat(submitBurstsOnTwoGateways(5)).isEqualTo(5);
   }
 
   @Test
@@ -565,5 +566,17 @@ class ControlScenarioTest {
             observer.queryOrders(OrderQuery.ofClientOrderId(firm, id).withInstrument(SYMBOL)))
         .getFirst()
         .status();
+  }
+
+  /** Returns the number of admitted orders. */
+  private long submitBurstsOnTwoGateways(int maxRate) {
+    RivanneClient first = scenario.connectClient(ports.subList(0, 1), ClientOptions.DEFAULT);
+    setMaxRate(maxRate);
+    List<CompletableFuture<Result>> results = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      results.add(first.submitRequest(createOrder("first" + index)));
+      results.add(observer.submitRequest(createOrder("second" + index)));
+    }
+    return results.stream().map(scenario::awaitResult).filter(Result::isFinal).count();
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that the gateway has read, but not yet processed, when their connection closes. */
@@ -90,6 +91,15 @@ class FixDisconnectTest extends FixScenario {
   void shouldCountGracePeriodFromDisconnectBehindHeldInput() {
     assertThat(measureCancellationDelay(3 * BURST_SIZE, 2000).minusMillis(2000))
         .isBetween(Duration.ZERO, MAX_CANCELLATION_DELAY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The cancellation waits until the held input is processed",
+      withExceptions = AssertionError.class)
+  void shouldCancelDirectlyAfterGracePeriodBehindHeldInput() {
+    assertThat(measureCancellationDelay(3 * BURST_SIZE, 1))
+        .isLessThanOrEqualTo(MAX_CANCELLATION_DELAY);
   }
 
   @Test

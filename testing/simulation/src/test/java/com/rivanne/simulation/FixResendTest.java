@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** Resent orders whose resolution must neither go on forever nor use up the firm's rate. */
@@ -25,17 +26,20 @@ class FixResendTest extends FixScenario {
 
   @Test
   void shouldAnswerRejectedOrderAfterResetOnlyIfItIsSentAgain() {
-    String order = buyer.addTransactTime("35=D|11=a|55=SIM0|54=1|40=2|44=10|38=0");
-    buyer.sendMessage(order);
-    buyer.endConnection(false);
-    runFor(3);
-    buyer.resetSequences();
-    buyer.setConnecting(true);
-    waitUntil(buyer.session::isLoggedOn);
-    runFor(3);
+    String order = loseRejectionAndResetSequences();
     assertThat(buyer.received).isEmpty();
 
     assertAnswers(buyer, order, "11=a|150=8|58=invalid_quantity");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A session stores no answers, and a reset discards the request's resend",
+      withExceptions = AssertionError.class)
+  void shouldAnswerRejectedOrderAfterReset() {
+    loseRejectionAndResetSequences();
+
+    assertMessages(buyer.received, "11=a|150=8|58=invalid_quantity");
   }
 
   @Test
@@ -157,5 +161,18 @@ class FixResendTest extends FixScenario {
     var operator =
         new OperatorSession(cluster.getConfig(), cluster.startClientHost().getEventLoop(0));
     waitUntil(new VenueControls(operator, Duration.ofSeconds(10)).submitCommand(command)::isDone);
+  }
+
+  /** Returns the order whose rejection is lost. */
+  private String loseRejectionAndResetSequences() {
+    String order = buyer.addTransactTime("35=D|11=a|55=SIM0|54=1|40=2|44=10|38=0");
+    buyer.sendMessage(order);
+    buyer.endConnection(false);
+    runFor(3);
+    buyer.resetSequences();
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLoggedOn);
+    runFor(3);
+    return order;
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** Logons and requests while one of two shards has no leader. */
@@ -47,6 +48,20 @@ class FixShardOutageTest extends FixScenario {
         .forEach(SimulatedNode::restartProcess);
     waitUntil(buyer.session::isLoggedOn);
     assertTradesOn(1 - STATE_SHARD, buyer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only one shard stores a credential's sessions",
+      withExceptions = AssertionError.class)
+  void shouldLogOnWithoutShardThatStoresSession() {
+    disconnectBuyer();
+    stopShard(STATE_SHARD);
+
+    buyer.setConnecting(true);
+
+    runFor(4);
+    assertThat(buyer.session.isLoggedOn()).as("logged on").isTrue();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which grace period cancel-on-disconnect uses, and which time counts toward it. */
@@ -124,6 +125,26 @@ class GracePeriodScenarioTest {
     assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A restarted leader cannot tell a gateway that connects late from a dead one",
+      withExceptions = AssertionError.class)
+  void shouldKeepTheOrdersOfALiveSessionWhoseGatewayConnectsOver3SecondsAfterAnother() {
+    connectAndSubmitOrder(1);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
+    nodes.forEach(SimulatedNode::killProcess);
+    for (SimulatedNode node : nodes) {
+      network.blockNewConnections(gateways.getFirst().getId(), node.getId());
+      node.restartProcess();
+    }
+    scenario.runFor(Duration.ofSeconds(8));
+
+    network.healPartitions();
+
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void shouldIgnoreTheGracePeriodOfALogonThatClosedWhileNoMatchingNodeRan(int delayedGateway) {
@@ -178,17 +199,20 @@ class GracePeriodScenarioTest {
   /** The gateway fails before it can tell this client from an idle one. */
   @Test
   void shouldStartAWholePeriodForAVanishedClientIfItsResumedGatewayFails() {
-    connectAndSubmitOrder(20);
-    SimulatedNode gateway = gateways.getFirst();
-    gateway.getHost().pauseProcess();
-    network.isolateHost(scenario.cluster.getClientHosts().getLast().getHostId());
-    scenario.runFor(Duration.ofSeconds(10));
-    gateway.getHost().resumeProcess();
-    scenario.runFor(Duration.ofSeconds(1));
-
-    gateway.killProcess();
+    isolateClientDuringAPauseAndKillItsResumedGateway();
 
     assertCancelledAfter20Seconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The gateway fails before it can tell a vanished client from an idle one",
+      withExceptions = AssertionError.class)
+  void shouldContinueTheGracePeriodOfAVanishedClientIfItsResumedGatewayFails() {
+    isolateClientDuringAPauseAndKillItsResumedGateway();
+
+    scenario.runFor(Duration.ofSeconds(14));
+    assertThat(getStatus()).isEqualTo(OrderStatus.CANCELLED);
   }
 
   @Test
@@ -262,6 +286,17 @@ class GracePeriodScenarioTest {
     for (SimulatedNode gateway : gateways) {
       nodes.forEach(node -> network.blockNewConnections(gateway.getId(), node.getId()));
     }
+  }
+
+  private void isolateClientDuringAPauseAndKillItsResumedGateway() {
+    connectAndSubmitOrder(20);
+    SimulatedNode gateway = gateways.getFirst();
+    gateway.getHost().pauseProcess();
+    network.isolateHost(scenario.cluster.getClientHosts().getLast().getHostId());
+    scenario.runFor(Duration.ofSeconds(10));
+    gateway.getHost().resumeProcess();
+    scenario.runFor(Duration.ofSeconds(1));
+    gateway.killProcess();
   }
 
   private RivanneClient connectClient(int gatewayIndex, ClientOptions options) {

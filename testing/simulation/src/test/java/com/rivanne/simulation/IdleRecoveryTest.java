@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores of an idle venue, and recoveries from a survivor that missed only empty epochs. */
@@ -167,6 +168,19 @@ class IdleRecoveryTest {
     scenario.submitRequest(RequestGenerator.createProbe(0));
     closeDay(lastDay + 1);
     archiveDays(lastDay + 1 - archivedDay);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the lost ledger had the time of the close",
+      withExceptions = AssertionError.class)
+  void shouldKeepTheTimeOfADayCloseThatTheLedgerMissed() {
+    stopSurvivors(LEDGER);
+    closeDay(1);
+
+    recoverGroup(LEDGER);
+
+    assertThat(readCalendar().getClosedDay(1).requestTimeMs()).isEqualTo(CLOSE_TIME_MS);
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The times of a shard's reports while wall clocks are wrong, and afterwards. */
@@ -136,12 +137,7 @@ class WallClockScenarioTest {
 
   @Test
   void shouldFollowAJumpThatUndoesAJumpBackWithinAMinute() {
-    setAllClockErrors(Duration.ofDays(1));
-    scenario.runFor(Duration.ofSeconds(70));
-    setAllClockErrors(Duration.ZERO);
-    scenario.runFor(Duration.ofSeconds(8));
-
-    setAllClockErrors(Duration.ofDays(1));
+    repeatJumpWithinAMinuteOfItsCorrection();
 
     assertThat(submitOrder("during"))
         .isCloseTo(
@@ -159,6 +155,16 @@ class WallClockScenarioTest {
     setAllClockErrors(Duration.ZERO);
 
     submitOrderAtRealTime("corrected");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The nodes read the same clocks as after a short jump back and its correction",
+      withExceptions = AssertionError.class)
+  void shouldWithholdAShortJumpWithinAMinuteOfACorrection() {
+    repeatJumpWithinAMinuteOfItsCorrection();
+
+    submitOrderAtRealTime("during");
   }
 
   @Test
@@ -235,6 +241,19 @@ class WallClockScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A report has the false time, and report times never fall",
+      withExceptions = AssertionError.class)
+  void shouldReturnToRealTimeIfClocksWereAheadAtStart() {
+    restartAllNodes(Duration.ofDays(1));
+    submitOrder("during");
+
+    restartAllNodes(Duration.ZERO);
+
+    submitOrderAtRealTime("corrected");
+  }
+
+  @Test
   void shouldNotSetARightTimeBackAfterSlowClocksWereCorrected() {
     restartAllNodes(Duration.ofSeconds(-40));
     setAllClockErrors(Duration.ZERO);
@@ -252,6 +271,14 @@ class WallClockScenarioTest {
     setAllClockErrors(clockError);
     scenario.waitUntilUp();
     scenario.runFor(Duration.ofSeconds(3));
+  }
+
+  private void repeatJumpWithinAMinuteOfItsCorrection() {
+    setAllClockErrors(Duration.ofDays(1));
+    scenario.runFor(Duration.ofSeconds(70));
+    setAllClockErrors(Duration.ZERO);
+    scenario.runFor(Duration.ofSeconds(8));
+    setAllClockErrors(Duration.ofDays(1));
   }
 
   private void setAllClockErrors(Duration error) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LayoutGuardTest {
@@ -139,6 +140,20 @@ class LayoutGuardTest {
 
     assertThat(ClusterFileReader.readDeployment(directory).config().instruments())
         .containsExactly(new InstrumentConfig(0, "ACME", 2000, 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An instrument file needs no final line ending",
+      withExceptions = AssertionError.class)
+  void shouldRefuseAnInstrumentFileThatIsTruncatedInItsLastCell() throws IOException {
+    ClusterFileWriter.writeDeployment(directory, deployment);
+
+    // The whole row was ACME,0.25.
+    Files.writeString(directory.getInstrumentFile(), "symbol,tick_size\nACME,0.2");
+
+    assertThatThrownBy(() -> ClusterFileReader.readDeployment(directory))
+        .isInstanceOf(InputException.class);
   }
 
   @Test

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyHostTest extends HostFixture {
@@ -96,6 +97,21 @@ class NettyHostTest extends HostFixture {
       assertThatThrownBy(() -> socket.getInputStream().read())
           .hasMessageContaining("certificate_required");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A client accepts any certificate of its cluster's authority",
+      withExceptions = AssertionError.class)
+  void shouldNotAcceptOperatorCertificateAsGateways() throws Exception {
+    NettyHost host = startHost(2, certificates.issueCredential(NodeCredential.OPERATOR_NAME));
+    host.listenForClients(0, _ -> (connection, _) -> connection.close());
+
+    RecordingHandler handler =
+        connectAndSend(startClientLoop(), toClientPort(host.getClientAddress()), PAYLOAD);
+
+    handler.awaitCloseReason();
+    assertThat(handler.wasOpened()).as("the connection opened").isFalse();
   }
 
   /** A gateway keeps a closed session's connection until its requests are answered. */

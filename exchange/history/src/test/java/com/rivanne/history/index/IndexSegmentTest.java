@@ -9,6 +9,7 @@ import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.ReadMode;
 import com.rivanne.storage.StorageFile;
 import com.rivanne.testkit.disk.MemoryDisk;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 class IndexSegmentTest {
@@ -42,6 +43,29 @@ class IndexSegmentTest {
 
   @Test
   void shouldDetectAValidPageThatOverwroteAnother() {
+    overwriteFirstPageWithSecond();
+
+    assertThatThrownBy(() -> segment.searchBlocks(0, ReadMode.BLOCKING, _ -> true))
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A start takes each page's checksum from the file, and none covers the position",
+      withExceptions = AssertionError.class)
+  void shouldDetectAValidPageThatOverwroteAnotherAfterARestart() {
+    overwriteFirstPageWithSecond();
+    var restored = new IndexSegment(disk.getRoot(), LAYOUT, ID);
+
+    assertThatThrownBy(
+            () -> {
+              restored.loadFile();
+              restored.searchBlocks(0, ReadMode.BLOCKING, _ -> true);
+            })
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  private void overwriteFirstPageWithSecond() {
     RecentTable table = new RecentTable(LAYOUT.idsPerTableLog2());
     int pageCountLog2 = LAYOUT.getPageCountLog2(0);
     for (long page = 0; page < 1 << pageCountLog2; page++) {
@@ -56,8 +80,5 @@ class IndexSegmentTest {
       assertThat(page).hasSize(offsets[1] - offsets[0]);
       file.write(offsets[0], page, 0, page.length);
     }
-
-    assertThatThrownBy(() -> segment.searchBlocks(0, ReadMode.BLOCKING, _ -> true))
-        .isInstanceOf(CorruptDataException.class);
   }
 }

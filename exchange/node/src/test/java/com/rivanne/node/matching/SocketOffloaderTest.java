@@ -10,6 +10,8 @@ import com.rivanne.transport.OffloadableConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import com.rivanne.transport.Connection;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 class SocketOffloaderTest {
@@ -19,7 +21,10 @@ class SocketOffloaderTest {
 
   private final Simulator simulator = new Simulator(1);
   private final List<OffloadableConnection> connections = new ArrayList<>();
+  private final List<Connection> gatewayConnections = new ArrayList<>();
+  private SimulatedHost host;
   private double applyShare;
+  private int frameCount;
 
   @Test
   void shouldOffloadAtOnceAndReclaimAfterASecondBelowTheLastingRate() {
@@ -52,8 +57,38 @@ class SocketOffloaderTest {
     assertThat(runTicks(startNode(1), 5, 2 * MIN_RATE)).isZero();
   }
 
+  @Test
+  void shouldReceiveTheFramesOfOffloadedSockets() {
+    SocketOffloader offloader = startNode(3);
+    runTicks(offloader, 1, 2 * MIN_RATE);
+
+    assertFramesArrive(offloader);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing reclaims a socket from a stalled loop",
+      withExceptions = AssertionError.class)
+  void shouldReceiveTheFramesOfOffloadedSocketsWhileAnotherLoopIsStalled() {
+    SocketOffloader offloader = startNode(3);
+    runTicks(offloader, 1, 2 * MIN_RATE);
+
+    var _ = host.stallLoop(1);
+
+    assertFramesArrive(offloader);
+  }
+
+  private void assertFramesArrive(SocketOffloader offloader) {
+    for (Connection connection : gatewayConnections) {
+      connection.beginFrame().writeByte(1);
+      connection.endFrame();
+    }
+    runTicks(offloader, 20, 2 * MIN_RATE);
+    assertThat(frameCount).as("received frames").isEqualTo(LINK_COUNT);
+  }
+
   private SocketOffloader startNode(int loopCount) {
-    SimulatedHost host = simulator.startNode(0, loopCount);
+    host = simulator.startNode(0, loopCount);
     host.listen(
         0,
         SERVICE.serviceId(),
@@ -61,11 +96,11 @@ class SocketOffloaderTest {
             host.getEventLoop(0),
             connection -> {
               connections.add(connection);
-              return (_, _) -> {};
+              return (_, _) -> frameCount++;
             }));
     EventLoop gatewayLoop = simulator.startNode(1, 1).getEventLoop(0);
     for (int link = 0; link < LINK_COUNT; link++) {
-      gatewayLoop.connect(SERVICE, (_, _) -> {});
+      gatewayConnections.add(gatewayLoop.connect(SERVICE, (_, _) -> {}));
     }
     simulator.runUntil(() -> connections.size() == LINK_COUNT, Duration.ofSeconds(1));
     return new SocketOffloader(host.getEventLoop(0), host.getEventLoops(), MIN_RATE);
