@@ -5,7 +5,7 @@ rule that ends it and weakens no other promise? For most of the following there 
 Release 0.4.0 listed the results as defined behaviour, each with a plain test.
 
 **Reversed after 0.4.0.** That no rule was found does not keep a promise, and users who read only the known issues were told that none gives a wrong result.
-Each case is a [known issue](../../../README.md#known-issues) again. Its plain test stays, and pins the present behaviour.
+Each case is a [known issue](../../../README.md#known-issues) again. Its plain test stays and pins the present behaviour, beside an expected failure.
 
 | Case | Why no rule exists |
 |---|---|

@@ -2,8 +2,8 @@ package com.rivanne.configuration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resolves names from the hosts file in the test resources, and opens no connection. */
 class AddressTest {

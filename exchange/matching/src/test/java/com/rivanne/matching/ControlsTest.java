@@ -37,8 +37,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The cases of docs/firms/matching.md and docs/operators/controls.md that the comparison with a

@@ -13,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
+import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
 import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
+import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.FirmExposure;
@@ -29,8 +31,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.rivanne.cluster.control.FirmControl;
-import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With the default cap no order passes a limit, and no order that fits is rejected. */

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.Role;
 import java.time.Duration;
 import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Settlement while the ledger reaches only some replicas of a shard that keeps its majority. */
 class SealQuorumTest {

@@ -9,8 +9,8 @@ import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.ReadMode;
 import com.rivanne.storage.StorageFile;
 import com.rivanne.testkit.disk.MemoryDisk;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IndexSegmentTest {
   private static final HistoryLayout LAYOUT = HistoryConfig.SMALL.layout();

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
+import com.rivanne.transport.Connection;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.OffloadableConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import com.rivanne.transport.Connection;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SocketOffloaderTest {
   private static final int MIN_RATE = 1000;
