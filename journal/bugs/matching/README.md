@@ -2,6 +2,7 @@
 
 - [Empty books kept their memory until a restart](books-never-shrank.md)
 - [One credential could take all checkpoint slots and storage](checkpoint-bounds.md)
+- [Two orders of one side released each other's credit for ever](credit-grant-taken-by-a-larger-order.md)
 - [The indication showed prices that no end would give](indication-counts-excluded-buys.md)
 - [A following band ignored the fills before a volatility auction](band-ignores-interrupted-fills.md)
 - [A halt or band that was confirmed and discarded](control-before-opening.md)

@@ -156,6 +156,23 @@ class CreditBoundTest {
     assertThat(venue.submitRequest(0, createBuy("a", 500, 1))).isEqualTo(NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5, 9})
+  void shouldDecideTwoOrdersOfOneSideWhoseRetriesAlternate(int countsBetweenRetries) {
+    venue.setGrossLimit(LIMIT, DEFAULT_CAP);
+    venue.submitUntilFinal(1, createBuy("other", 40_000, 1));
+    Reason[] reasons = {CREDIT_PENDING, CREDIT_PENDING};
+    long[] quantities = {20_000, 70_000};
+
+    for (int attempt = 0; attempt < 40; attempt++) {
+      int index = attempt % 2;
+      reasons[index] = venue.submitRequest(0, createBuy("a" + index, quantities[index], 1));
+      venue.runCounts(countsBetweenRetries);
+    }
+
+    assertThat(reasons).containsExactly(NONE, CREDIT_LIMIT);
+  }
+
   @Test
   void shouldDecideByCurrentTotalsWhenManyFirmsAreNearTheirLimits() {
     int firmCount = 40_000;

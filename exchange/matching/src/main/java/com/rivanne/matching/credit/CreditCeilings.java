@@ -233,7 +233,7 @@ final class CreditCeilings implements CreditRules {
     }
     // If any order replaced the owner, the retries of two orders would livelock.
     long ownerValue = reservation.getRequestedValue();
-    if ((ownerValue == 0 && !reservation.hasNewGrant())
+    if ((ownerValue == 0 && !reservation.hasProtectedGrant())
         || reservation.isOwner(orderKey)
         || (!exceedsTotals && exceedsTotals(firm, side, ownerValue, reservation))) {
       reservation.requestCredit(orderKey, value);

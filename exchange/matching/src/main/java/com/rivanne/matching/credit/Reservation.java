@@ -33,6 +33,8 @@ final class Reservation {
   // Whether the latest count has set otherShards.
   private boolean hasTotals;
   private boolean totalsFollowRefusal;
+  // Whether the owner has taken the reservation from an order that was still waiting.
+  private boolean hasDisplacedOrder;
 
   static Reservation readFrom(ByteReader reader) {
     Reservation reservation = new Reservation();
@@ -46,6 +48,7 @@ final class Reservation {
     reservation.remainingCounts = reader.readVarInt();
     reservation.hasTotals = reader.readBoolean();
     reservation.totalsFollowRefusal = reader.readBoolean();
+    reservation.hasDisplacedOrder = reader.readBoolean();
     return reservation;
   }
 
@@ -60,6 +63,7 @@ final class Reservation {
     writer.writeVarInt(remainingCounts);
     writer.writeBoolean(hasTotals);
     writer.writeBoolean(totalsFollowRefusal);
+    writer.writeBoolean(hasDisplacedOrder);
   }
 
   long getRequestedValue() {
@@ -79,10 +83,12 @@ final class Reservation {
   }
 
   /**
-   * Returns whether the latest count has brought a grant, for which the owner is about to retry.
+   * Returns whether a grant waits for the owner's retry, and no other order may release it: during
+   * the count that has brought it, and for good if the owner has displaced an order that did not
+   * fit.
    */
-  boolean hasNewGrant() {
-    return owedValue > 0 && remainingCounts == LIFETIME_COUNTS;
+  boolean hasProtectedGrant() {
+    return owedValue > 0 && (hasDisplacedOrder || remainingCounts == LIFETIME_COUNTS);
   }
 
   boolean hasTotals() {
@@ -109,6 +115,7 @@ final class Reservation {
   void requestCredit(long orderKey, long value) {
     if (!isOwner(orderKey) || requestedValue == 0) {
       reportCount = 0;
+      hasDisplacedOrder = requestedValue > 0;
       totalsFollowRefusal = false;
     }
     ownerKey = orderKey;
