@@ -40,12 +40,14 @@ final class FlowRecorder implements AutoCloseable {
   /** The seed decides which shards are busiest, and thus the leaders' share of the requests. */
   static final String SEED_PROPERTY = "rivanne.benchmark.seed";
 
+  private static final int INITIAL_CREDIT_COUNTS = 3;
   private static final double BURST_DURATION_S = TimeUnit.HOURS.toSeconds(12);
   private static final long END_OF_TIME_NS = TimeUnit.DAYS.toNanos(1);
   private static final int SETTLEMENT_LAG_EPOCHS = 2;
 
   private final Venue venue;
   private final boolean hasCreditLimits;
+  private long creditCountId;
   private final int requestsPerRound;
   private final long requestsPerEpoch;
   private final ShardGroup shards;
@@ -137,28 +139,39 @@ final class FlowRecorder implements AutoCloseable {
       byte[] seal = ShardEntries.encodeSealEpoch(sealedEpoch, settledEpoch);
       logs.forEach(log -> entries.add(log.commitPayload(seal)));
       if (hasCreditLimits) {
-        logs.forEach(log -> entries.add(log.commitPayload(encodeCreditEntry(log.shard))));
+        addCreditEntries(entries);
       }
     }
     tracker.expireEndedOrders((_, _) -> true);
     return new Round(entries);
   }
 
-  /** Returns the entry that sets the limits after the first seal, and a count after any other. */
-  private byte[] encodeCreditEntry(int shard) {
+  /** Sets the limits after the first seal, and counts. A new limit has no cap before its counts. */
+  private void addCreditEntries(List<Round.Entry> entries) {
     if (sealedEpoch == 1) {
-      long limit = CreditLimits.MAX_LIMIT;
-      return ShardEntries.encodeCommand(
-          shards.getState(shard).getCommands().getControls().revision(),
-          new SetCreditLimits(ClusterConfig.ALL_FIRMS, limit, limit, 0, Venue.FULL_SHARD_COUNT));
+      logs.forEach(log -> entries.add(log.commitPayload(encodeLimits(log.shard))));
     }
+    for (int count = sealedEpoch == 1 ? INITIAL_CREDIT_COUNTS : 1; count > 0; count--) {
+      creditCountId++;
+      logs.forEach(log -> entries.add(log.commitPayload(encodeCreditCount(log.shard))));
+    }
+  }
+
+  private byte[] encodeLimits(int shard) {
+    long limit = CreditLimits.MAX_LIMIT;
+    return ShardEntries.encodeCommand(
+        shards.getState(shard).getCommands().getControls().revision(),
+        new SetCreditLimits(ClusterConfig.ALL_FIRMS, limit, limit, 0, Venue.FULL_SHARD_COUNT));
+  }
+
+  private byte[] encodeCreditCount(int shard) {
     ExposureReport report = shards.getState(shard).getCredit().getReport();
     List<Receipt> receipts =
         report == null
             ? List.of()
             : List.of(new Receipt(report.digest(), new byte[0], new byte[0]));
     return ShardEntries.encodeCreditCount(
-        new CreditCount(sealedEpoch, receipts, true, new byte[0], FirmSet.EMPTY, FirmSet.EMPTY));
+        new CreditCount(creditCountId, receipts, true, new byte[0], FirmSet.EMPTY, FirmSet.EMPTY));
   }
 
   /** The log of one shard, and the requests that wait for its next entry. */
