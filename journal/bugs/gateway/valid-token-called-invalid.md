@@ -14,3 +14,5 @@ so wrong tokens cannot load the ledger.
 **Cost.** A wrong token is refused up to 100 ms later, and is retried while the ledger has no leader.
 
 **Rejected.** Asking `isLedgerUnreachable`, which leaves the first 5 s of a partition wrong.
+
+**A regression.** The first fix answered a message right behind a wrong token with a protocol violation, which `ClientAccessTest` found. Such messages now wait for the verdict.

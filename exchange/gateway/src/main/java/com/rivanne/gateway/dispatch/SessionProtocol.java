@@ -215,6 +215,9 @@ public final class SessionProtocol {
         handleStandby(decoder.readStandbyToken());
       } else if (type == MessageType.HEARTBEAT) {
         countEarlyHeartbeat();
+      } else if (registry.isCheckingToken(session)) {
+        // The verdict on the token is the answer to the messages behind it too.
+        countEarlyHeartbeat();
       } else {
         throw new MalformedDataException("unexpected " + type + " before LOGON_ACCEPTED");
       }

@@ -198,7 +198,7 @@ public final class SessionRegistry {
 
   /** Returns the credential of {@code token}, or returns null and closes {@code session} soon. */
   public @Nullable Credential authenticateOrClose(Session session, String token) {
-    if (closeIfRefused(session) || unknownTokenSessions.contains(session)) {
+    if (closeIfRefused(session) || isCheckingToken(session)) {
       return null;
     }
     Credential credential = context.authenticator().findCredential(token);
@@ -212,6 +212,11 @@ public final class SessionRegistry {
           verdict -> refuseToken(session, verdict));
     }
     return credential;
+  }
+
+  /** Returns whether {@code session} waits for the verdict on an unknown token, which closes it. */
+  public boolean isCheckingToken(Session session) {
+    return unknownTokenSessions.contains(session);
   }
 
   private void refuseToken(Session session, UnknownTokenCheck.Verdict verdict) {
