@@ -33,6 +33,7 @@
 - [A second clock jump within a minute of a correction gives a false time](second-clock-jump.md)
 - [`day close` did not name a silent gateway](silent-gateway-at-close.md)
 - [Steps and commands ended the wrong auctions, or none](steps-against-phases.md)
+- [Commands met a change, a halt or an auction that was still waiting](commands-against-waiting-phases.md)
 - [An auction uncrossed before firms could send orders](uncross-without-time-for-firms.md)
 - [A shard that lacked the closing step traded past the close](trading-after-an-outage.md)
 - [Refusals for an archived day were called rejections](undecidable-requests.md)

@@ -24,6 +24,7 @@ import com.rivanne.history.ShardHistory;
 import com.rivanne.matching.auction.Auctions;
 import com.rivanne.matching.book.OrderStore;
 import com.rivanne.protocol.CancelCause;
+import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.TradingPhase;
 import com.rivanne.protocol.TradingState;
 import com.rivanne.settlement.ShardEpochs;
@@ -166,6 +167,12 @@ public final class CommandProcessor {
         exposures.getCredit().getRenewalCount());
   }
 
+  private void overrideReference(List<Integer> instrumentIds, long price) {
+    if (price != Prices.NONE) {
+      changes.overridePrice(instrumentIds, PriceOverrides.Kind.REFERENCE, price);
+    }
+  }
+
   private void changeHalts(List<Integer> instrumentIds, boolean halted) {
     controls =
         controls.withPhase(instrumentIds, halted ? TradingPhase.HALTED : TradingPhase.TRADING);
@@ -194,6 +201,9 @@ public final class CommandProcessor {
               .filter(id -> controls.getPhase(id) == TradingPhase.HALTED)
               .toList(),
           false);
+      overrideReference(start.instrumentIds(), start.referencePrice());
+    } else if (command instanceof AuctionCommand.SetRanges ranges) {
+      overrideReference(ranges.instrumentIds(), ranges.referencePrice());
     }
     return 0;
   }
@@ -205,6 +215,10 @@ public final class CommandProcessor {
         markets.publishState(instrumentId);
       }
     }
+    changes.overridePrice(
+        command.instrumentIds(),
+        PriceOverrides.Kind.BAND_CENTER,
+        command.band() == null ? Prices.NONE : command.band().referencePrice());
     return 0;
   }
 

@@ -17,6 +17,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.history.ShardHistory;
+import com.rivanne.matching.PriceOverrides.Kind;
 import com.rivanne.matching.auction.Market;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Prices;
@@ -53,6 +54,7 @@ public final class InstrumentChanges {
   private final BulkCanceller canceller;
   private final IntConsumer failureListener;
   private final List<ChangeRecord> records = new ArrayList<>();
+  private final PriceOverrides overrides = new PriceOverrides();
   // Derived from the records.
   private List<ChangeRecord> dueSplits = List.of();
   // Not replicated. It tells a leader to announce the listing again.
@@ -94,6 +96,31 @@ public final class InstrumentChanges {
     return Collections.unmodifiableList(records);
   }
 
+  PriceOverrides getOverrides() {
+    return overrides;
+  }
+
+  /**
+   * Keeps the changes that are already due from scaling {@code price}, which the operator has just
+   * set. {@link Prices#NONE} lets them scale the current price again.
+   */
+  void overridePrice(List<Integer> instrumentIds, Kind kind, long price) {
+    if (waitsForSplits) {
+      var ids = Set.copyOf(instrumentIds);
+      int openDay = history.getDays().getOpenDay();
+      records.stream()
+          .filter(record -> record.isPending() && record.change().day() <= openDay)
+          .filter(record -> ids.contains(record.instrumentId()))
+          .forEach(record -> overrides.setPrice(record, kind, price));
+    }
+  }
+
+  /** Call after a day close has made each closing price the reference. */
+  void startDay(int day) {
+    overrides.removeReferences(id -> markets.getMarket(id).getPrices().getClosingPrice() != null);
+    startDueChanges(day);
+  }
+
   public long getTickChangeCount() {
     return tickChangeCount;
   }
@@ -123,7 +150,7 @@ public final class InstrumentChanges {
    * Starts the changes of {@code day}, whose instruments must have no orders, in the order of their
    * submission. A delisting withdraws the changes of its instrument that have not started.
    */
-  void startDueChanges(int day) {
+  private void startDueChanges(int day) {
     if (deferred) {
       deferredDay = day;
       updateDueSplits();
@@ -274,7 +301,7 @@ public final class InstrumentChanges {
       case TickChange(long tickSize) -> {
         markets.setTickSize(instrumentId, tickSize);
         tickChangeCount++;
-        scalePrices(instrumentId, 1, 1);
+        scalePrices(record, 1, 1);
         yield State.APPLIED;
       }
       case Delisting _ -> {
@@ -297,7 +324,7 @@ public final class InstrumentChanges {
       failureListener.accept(instrumentId);
     } else {
       command.transfers().forEach(transfer -> recordTransfer(instrumentId, split, transfer));
-      scalePrices(instrumentId, split.oldShares(), split.newShares());
+      scalePrices(booked, split.oldShares(), split.newShares());
     }
     State result = command.transfers() == null ? State.FAILED : State.APPLIED;
     long epoch = epochs.getOpenEpoch();
@@ -322,19 +349,27 @@ public final class InstrumentChanges {
         instrumentId, event.getFirm(Side.BUY), event.getFirm(Side.SELL), 0, event.getQuantity());
   }
 
-  /** Multiplies the reference prices by a fraction, and rounds them to the tick. */
-  private void scalePrices(int instrumentId, int numerator, int denominator) {
+  /**
+   * Multiplies the prices from before {@code record} by a fraction, and rounds them to the tick.
+   */
+  private void scalePrices(ChangeRecord record, int numerator, int denominator) {
+    int instrumentId = record.instrumentId();
     var prices = markets.getMarket(instrumentId).getPrices();
     prices.scaleReferences(numerator, denominator);
+    prices.setReferences(overrides.getPrice(record, Kind.REFERENCE));
     BandGuard band = markets.findBand(instrumentId);
     if (band != null && band.getBand().referencePrice() != Prices.NONE) {
+      long centerPrice = overrides.getPrice(record, Kind.BAND_CENTER);
       band.setReferencePrice(
-          prices.scalePrice(band.getBand().referencePrice(), numerator, denominator));
+          centerPrice == Prices.NONE
+              ? prices.scalePrice(band.getBand().referencePrice(), numerator, denominator)
+              : centerPrice);
       markets.publishState(instrumentId);
     }
   }
 
   private void updateDueSplits() {
+    overrides.retainPendingChanges(records);
     Map<Integer, ChangeRecord> firstByInstrument = new LinkedHashMap<>();
     listAdjustingIndexes().stream()
         .map(records::get)

@@ -153,7 +153,7 @@ final class ShardComponents {
   private void closeMarkets(int day) {
     if (rules.hasAuctions()) {
       auctions.closeDay(day);
-      commands.getChanges().startDueChanges(day + 1);
+      commands.getChanges().startDay(day + 1);
     }
     engine.getExposures().startDay();
     unconfirmedRequests.endDay();

@@ -40,6 +40,7 @@ final class ShardSnapshotCodec {
     var bands = shard.commands.getBands();
     var closingPrices = shard.auctions.getClosingPrices();
     var changes = shard.commands.getChanges();
+    var overrides = changes.getOverrides();
     var references = shard.referenceRejections;
     var scanLimiter = shard.engine.getScanLimiter();
     var idBounds = shard.history.getDays().getInstrumentIdBounds();
@@ -65,6 +66,7 @@ final class ShardSnapshotCodec {
         // Needs the last prices, which are in the section before.
         new Section("auctions", shard.auctions::captureState, shard.auctions::restoreState),
         new Section("instrument-changes", changes::captureState, changes::restoreState),
+        new Section("price-overrides", overrides::captureState, overrides::restoreState),
         new Section("venue-state", shard.auctions::captureVenueState, shard::restoreVenueState),
         new Section("closing-prices", closingPrices::captureState, closingPrices::restoreState),
         new Section(

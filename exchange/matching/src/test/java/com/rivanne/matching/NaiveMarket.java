@@ -40,7 +40,10 @@ final class NaiveMarket {
       auction = type;
       closed = false;
       remainingSealCount = 0;
+    } else if (halted) {
+      remainingSealCount = 0;
     }
+    halted = false;
   }
 
   /** An auction with an end has at least 50 whole epochs after a halt. */

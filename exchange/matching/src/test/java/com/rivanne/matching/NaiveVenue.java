@@ -133,7 +133,6 @@ final class NaiveVenue {
     switch (command) {
       case AuctionCommand.StartAuctions(var ids, AuctionType type, long referencePrice) -> {
         for (NaiveMarket market : selectMarkets(ids)) {
-          market.setHalted(false);
           market.setReferences(referencePrice);
           market.startAuction(type);
         }

@@ -146,8 +146,8 @@ class PhaseTableTest {
             OO- VTt CC- xXt xx- OO- RR- CC- VTt VTt VTt VT- VOLATILITY
             OO- RTt CC- xXc xx- OO- RR- CC- CXc CC- CC- XX- CLOSING
             OO- OTo CC- xx- xx- OO- RR- CC- xXo OO- xx- XX- SUSPENDED
-            OO- OTo CC- xXo xx- OTo RR- CC- OTo OTo OTo OT- OPENING_AFTER_OPEN
-            OO- RTt CC- xXc xx- OO- RR- xXc xXc xXc xXc XX- CLOSING_AFTER_CLOSE
+            OO- OTo CC- xXo xx- OO- RR- CC- OTo OTo OTo OT- OPENING_AFTER_OPEN
+            OO- RTt CC- xXc xx- OO- RR- CC- xXc xXc xXc XX- CLOSING_AFTER_CLOSE
             OO- TT- CC- XX- XX- OO- RR- XX- XX- TT- XX- XX- CLOSED_BY_AUCTION
             """);
   }
@@ -184,8 +184,12 @@ class PhaseTableTest {
           applyEvent(event);
         }
         boolean waits = shard.getState().getAuctions().hasUnfinishedStep();
+        boolean isOverdue = shard.getState().getAuctions().hasOverdueStep();
+        InstrumentStatus.Auction auction = shard.getStatus(0).auction();
         String outcome = describeOutcome();
 
+        assertThat(auction != null && auction.blocksDayClose()).isEqualTo(waits);
+        assertThat(isOverdue).as("%s %s", phase, event).isEqualTo(outcome.equals("CC-"));
         assertThat(waits)
             .as("%s %s: %s", phase, event, outcome)
             .isEqualTo(outcome.matches("C..|[xV]X."));
@@ -229,6 +233,17 @@ class PhaseTableTest {
     runOutage(outage, 1);
 
     assertThat(hasTraded()).isEqualTo(outage == Outage.HEAP_FULL);
+  }
+
+  @Test
+  void shouldReportTheLastAuctionAsOverdueOnlyAfterItsEnd() {
+    enterPhase(Phase.VOLATILITY, ClusterVersions.LATEST);
+    applyEvent(Event.CLOSE_STEP);
+
+    runOutage(Outage.DISK_FULL, DURATION_EPOCHS);
+    assertThat(shard.getState().getAuctions().hasOverdueStep()).isFalse();
+    runOutage(Outage.DISK_FULL, 1);
+    assertThat(shard.getState().getAuctions().hasOverdueStep()).isTrue();
   }
 
   @Test

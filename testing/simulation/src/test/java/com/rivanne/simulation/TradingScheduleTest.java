@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
+import com.rivanne.cluster.control.AuctionCommand.SetRanges;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
 import com.rivanne.cluster.control.InstrumentStatus;
 import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.control.ShardCommand.SetHalted;
+import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.cluster.schedule.SessionTimes;
@@ -228,6 +230,26 @@ class TradingScheduleTest {
     scenario.awaitResult(createControls().submitCommand(end)).requireAll("end");
     finishDay();
     assertThat(scenario.collectStatus().describeAllProblems()).isEmpty();
+  }
+
+  @Test
+  void shouldReportNoProblemWhileTheDayCloseWaitsForAnExtension() {
+    startDay(10);
+    waitForStep(ScheduleAction.START_CLOSING_AUCTION);
+    waitForPhase(TradingPhase.AUCTION);
+    scenario.stopWorkload();
+    submitCrossingOrders(TimeInForce.AT_CLOSE);
+    var ranges =
+        new SetRanges(
+            List.of(0), new VolatilityRanges(200, 0, 300, 0), 10 * SimulatedCluster.TICK_SIZE);
+    scenario.awaitResult(createControls().submitCommand(ranges)).requireAll("ranges");
+    waitForStep(ScheduleAction.CLOSE);
+
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(readStatuses().getFirst().phase()).isEqualTo(TradingPhase.AUCTION);
+    assertThat(scenario.collectStatus().describeAllProblems()).isEmpty();
+    assertThat(finishDay().get(0)).endsWith("aU");
   }
 
   @ParameterizedTest

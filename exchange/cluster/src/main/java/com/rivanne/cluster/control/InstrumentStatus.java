@@ -29,13 +29,19 @@ public record InstrumentStatus(
    * A running auction.
    *
    * @param ending whether it will end without a further command. The time is a secret.
+   * @param blocksDayClose whether it ends the session, and is neither halted nor suspended
    */
   public record Auction(
-      AuctionId id, AuctionType type, boolean ending, AuctionIndication indication) {
+      AuctionId id,
+      AuctionType type,
+      boolean ending,
+      boolean blocksDayClose,
+      AuctionIndication indication) {
     static Auction readFrom(ByteReader reader) {
       return new Auction(
           AuctionId.readFrom(reader),
           reader.readEnum(AuctionType.values()),
+          reader.readBoolean(),
           reader.readBoolean(),
           new AuctionIndication(
               reader.readVarLong(),
@@ -48,6 +54,7 @@ public record InstrumentStatus(
       id.writeTo(writer);
       writer.writeByte(type.getCode());
       writer.writeBoolean(ending);
+      writer.writeBoolean(blocksDayClose);
       writer.writeVarLong(indication.buyPrice());
       writer.writeVarLong(indication.buyQuantity());
       writer.writeVarLong(indication.sellPrice());

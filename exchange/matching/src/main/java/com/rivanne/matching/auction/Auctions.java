@@ -114,6 +114,14 @@ public final class Auctions {
     return isUncrossing() || markets.stream().anyMatch(Market::delaysDayClose);
   }
 
+  /** As {@link #hasUnfinishedStep}, for an auction that has no end, or has passed it. */
+  public boolean hasOverdueStep() {
+    return markets.stream()
+        .filter(Market::delaysDayClose)
+        .mapToLong(Market::getEndTime)
+        .anyMatch(endTime -> endTime == Market.NO_END || endTime <= clock.getTime());
+  }
+
   /** Returns {@link VenueState#refusesOrders} for the current entry. */
   public boolean refusesOrders() {
     return venue.refusesOrders(history.getEntryTimeUs());
@@ -151,9 +159,7 @@ public final class Auctions {
   /** Takes the step of {@code next}, unless it has. Returns false as {@link #applyCommand} does. */
   public boolean applyVenueState(VenueState next) {
     ScheduleProgress progress = next.progress();
-    if (progress != null
-        && !progress.isSameStep(venue.progress())
-        && !applyCommand(progress.step())) {
+    if (progress != null && !hasTakenStep(progress) && !applyCommand(progress.step())) {
       return false;
     }
     venue = next;
@@ -281,6 +287,14 @@ public final class Auctions {
 
   private boolean hasVersion6Rules() {
     return daySchedule != null;
+  }
+
+  private boolean hasTakenStep(ScheduleProgress progress) {
+    // A step of cluster version 5 has no session date. An entry that is suspended has set
+    // latestStep.
+    return venue.progress() == null
+        ? latestStep != null && latestStep.action() == progress.step().action() && !isUncrossing()
+        : progress.isSameStep(venue.progress());
   }
 
   private void extendHaltedAuctions(long epochCount) {

@@ -150,6 +150,10 @@ public final class Market {
     updateRestriction();
   }
 
+  boolean isHalted() {
+    return halted;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -189,9 +193,12 @@ public final class Market {
 
   /** Returns whether a scheduled day close must wait for the running auction. */
   boolean delaysDayClose() {
-    return !halted
-        && !isSuspended()
-        && (closesAfterAuction() || (auctionType == AuctionType.OPENING && endTime != NO_END));
+    return hasUnfinishedClose()
+        || (!halted && auctionType == AuctionType.OPENING && endTime != NO_END);
+  }
+
+  private boolean hasUnfinishedClose() {
+    return closesAfterAuction() && !halted && !isSuspended();
   }
 
   NextPhase getNextPhase() {
@@ -246,6 +253,7 @@ public final class Market {
                 new AuctionId(instrumentId, auctionCount),
                 auctionType,
                 endTime != NO_END,
+                hasUnfinishedClose(),
                 computeIndication()),
         prices.getReferencePrice(),
         prices.getStaticPrice(),

@@ -24,12 +24,15 @@ record PhaseChanger(AuctionClock clock, Uncrosser uncrosser, AuctionEffects effe
     }
   }
 
-  /** A repeat changes nothing, also once the session's close has ended the auction. */
+  /**
+   * A repeat changes nothing, also once the session's close has ended the auction. A command that
+   * lifts the halt of an auction is no repeat.
+   */
   void applyStartCommand(Market market, AuctionType type) {
     boolean isRepeat =
         market.getAuctionType() == null
             ? type == AuctionType.CLOSING && market.getNextPhase() == NextPhase.CLOSED
-            : type == market.getAuctionType() && !market.isSuspended();
+            : type == market.getAuctionType() && !market.isSuspended() && !market.isHalted();
     if (!isRepeat) {
       market.setNextPhase(NextPhase.DEFAULT);
       restartAuction(market, type);

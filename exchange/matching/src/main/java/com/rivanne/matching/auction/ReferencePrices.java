@@ -60,7 +60,7 @@ public final class ReferencePrices {
   }
 
   /** Sets both references to the valid price nearest to {@code price}, unless that is absent. */
-  void setReferences(long price) {
+  public void setReferences(long price) {
     if (price != Prices.NONE) {
       staticPrice = scalePrice(price, 1, 1);
       staticFillCount = book.getFillCount();

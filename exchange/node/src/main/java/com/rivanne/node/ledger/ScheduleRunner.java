@@ -14,7 +14,6 @@ import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.Ledger;
 import com.rivanne.settlement.LedgerEntry;
-import com.rivanne.settlement.ShardEpochs;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Comparator;
@@ -53,10 +52,9 @@ final class ScheduleRunner {
   private @Nullable ScheduleState currentState;
   private boolean hasDueDayClose;
   private ScheduleChange unresolvedChoice = ScheduleChange.NONE;
-  // What has kept the schedule waiting at the latest check, since when, and when that is a problem.
+  // What has kept the schedule waiting at the latest check, and since when.
   private @Nullable String delay;
   private long delayStartNs;
-  private long delayDeadlineNs;
 
   /** {@code isRecovering} tells whether the closure of a forced recovery is yet to be applied. */
   ScheduleRunner(
@@ -103,7 +101,7 @@ final class ScheduleRunner {
 
   /** Returns which step is late and why, or null. */
   @Nullable String describeLateStep() {
-    return context.loop().getTimeNs() - delayDeadlineNs >= 0 ? delay : null;
+    return context.loop().getTimeNs() - delayStartNs >= MAX_DELAY_NS ? delay : null;
   }
 
   /** Call once in each epoch. */
@@ -130,8 +128,7 @@ final class ScheduleRunner {
               "The schedule waits, because this node cannot resolve its time zone", exception);
         }
         unresolvedChoice = state.choice();
-        recordDelay(
-            "the schedule waits, because the ledger's leader cannot resolve its time zone", 0);
+        recordDelay("the schedule waits, because the ledger's leader cannot resolve its time zone");
       }
     }
   }
@@ -158,15 +155,13 @@ final class ScheduleRunner {
           next == null && dayClose.day() == 0
               ? null
               : (next == null ? describeDayClose(dayClose.day()) : describeStep(next))
-                  + " is late, because too few nodes confirm the time; start them, or correct their clocks",
-          0);
+                  + " is late, because too few nodes confirm the time; start them, or correct their clocks");
     } else if (next != null) {
       proposeStep(state, next);
     } else if (state.progress() != null && timeMs < state.progress().timeMs()) {
       recordDelay(
           "the schedule waits until %s, the time of its last step; correct the clocks, and set it again"
-              .formatted(Instant.ofEpochMilli(state.progress().timeMs())),
-          0);
+              .formatted(Instant.ofEpochMilli(state.progress().timeMs())));
     } else {
       currentState = state;
       hasDueDayClose = dayClose.day() != 0 || calendar.isClosing();
@@ -180,30 +175,29 @@ final class ScheduleRunner {
   private void completeStep(ScheduleProgress progress, DayCommand dayClose) {
     List<Integer> lateShards = listLateShards();
     if (!lateShards.isEmpty()) {
-      recordDelay(describeStep(progress) + " is late on " + GroupNames.formatShards(lateShards), 0);
+      recordDelay(describeStep(progress) + " is late on " + GroupNames.formatShards(lateShards));
     } else if (ledger.getAccess().closed() || !ledger.isApplicable(dayClose)) {
       delay = null;
+    } else if (listShards(ShardStatus::endingAuctions).isEmpty()) {
+      LOGGER.info("Proposing the scheduled close of day {}", dayClose.day());
+      pendingIndex = replica.proposeEntry(new LedgerEntry.ChangeDay(dayClose).toPayload());
     } else {
-      List<Integer> endingShards = listShards(ShardStatus::endingAuctions);
-      if (endingShards.isEmpty()) {
-        LOGGER.info("Proposing the scheduled close of day {}", dayClose.day());
-        pendingIndex = replica.proposeEntry(new LedgerEntry.ChangeDay(dayClose).toPayload());
-      } else {
-        recordDelay(
-            "%s is late, because auctions run on %s; see 'rivanne auction list', and end any that an operator has started"
-                .formatted(describeDayClose(dayClose.day()), GroupNames.formatShards(endingShards)),
-            progress.step().randomEpochs());
-      }
+      List<Integer> overdueShards = listShards(ShardStatus::overdueAuctions);
+      recordDelay(
+          overdueShards.isEmpty()
+              ? null
+              : "%s is late, because auctions run on %s; see 'rivanne auction list', and end any that an operator has started"
+                  .formatted(
+                      describeDayClose(dayClose.day()), GroupNames.formatShards(overdueShards)));
     }
   }
 
   /** A delay becomes a problem once it has lasted, whichever causes it has had. */
-  private void recordDelay(@Nullable String description, int expectedEpochs) {
+  private void recordDelay(@Nullable String description) {
     if (delay == null) {
       delayStartNs = context.loop().getTimeNs();
     }
     delay = description;
-    delayDeadlineNs = delayStartNs + MAX_DELAY_NS + expectedEpochs * ShardEpochs.EPOCH_DURATION_NS;
   }
 
   private static String describeStep(ScheduleProgress progress) {

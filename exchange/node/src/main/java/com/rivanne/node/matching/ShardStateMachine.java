@@ -261,6 +261,11 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   }
 
   @Override
+  public boolean hasOverdueAuctions() {
+    return state.getAuctions().hasOverdueStep();
+  }
+
+  @Override
   public boolean proposeVenueState(VenueState announced) {
     return state.isConfigured()
         && state.getClusterVersion() >= ClusterVersions.V6

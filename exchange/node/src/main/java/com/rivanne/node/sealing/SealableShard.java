@@ -37,6 +37,11 @@ public interface SealableShard {
     return false;
   }
 
+  /** Returns whether such an auction has no end, or has passed it. */
+  default boolean hasOverdueAuctions() {
+    return false;
+  }
+
   /** Returns false if the replica refused the proposal, or cannot apply it yet. */
   default boolean proposeVenueState(VenueState announced) {
     return false;

@@ -153,6 +153,7 @@ public final class Sealer {
           replica.getVoterIds(),
           shard.getVenueState(),
           shard.hasEndingAuctions(),
+          shard.hasOverdueAuctions(),
           shard.hasCreditLimits());
     }
   }

@@ -129,6 +129,7 @@ public sealed interface SettlementMessage {
    *
    * @param venue what it has applied of the ledger's announcements
    * @param endingAuctions whether a scheduled day close must wait for an auction
+   * @param overdueAuctions whether such an auction has no end, or has passed it
    */
   record ShardStatus(
       int shard,
@@ -136,6 +137,7 @@ public sealed interface SettlementMessage {
       List<Integer> voterIds,
       VenueState venue,
       boolean endingAuctions,
+      boolean overdueAuctions,
       boolean hasCreditLimits) {
     private static ShardStatus readFrom(ByteReader reader) {
       return new ShardStatus(
@@ -143,6 +145,7 @@ public sealed interface SettlementMessage {
           reader.readVarLong(),
           ListCodec.readList(reader, ByteReader::readVarInt),
           VenueState.readFrom(reader),
+          reader.readBoolean(),
           reader.readBoolean(),
           reader.readBoolean());
     }
@@ -153,6 +156,7 @@ public sealed interface SettlementMessage {
       ListCodec.writeList(writer, voterIds, (nodeId, output) -> output.writeVarInt(nodeId));
       venue.writeTo(writer);
       writer.writeBoolean(endingAuctions);
+      writer.writeBoolean(overdueAuctions);
       writer.writeBoolean(hasCreditLimits);
     }
   }

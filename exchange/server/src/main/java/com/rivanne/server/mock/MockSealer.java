@@ -55,7 +55,13 @@ final class MockSealer implements ConnectionHandler {
 
   private ShardStatus createStatus(int shard, long sealedEpoch) {
     return new ShardStatus(
-        shard, sealedEpoch, config.getReplicaNodeIds(shard), VenueState.INITIAL, false, false);
+        shard,
+        sealedEpoch,
+        config.getReplicaNodeIds(shard),
+        VenueState.INITIAL,
+        false,
+        false,
+        false);
   }
 
   private void handleCut(Connection connection, Cut cut) {

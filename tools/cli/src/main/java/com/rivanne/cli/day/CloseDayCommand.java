@@ -13,9 +13,7 @@ import com.rivanne.operator.control.VenueControls;
 import com.rivanne.operator.read.ClusterHistory;
 import com.rivanne.operator.read.EpochRange;
 import com.rivanne.orchestration.OperatorConnection;
-import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.Limits;
-import com.rivanne.protocol.TradingPhase;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -88,11 +86,7 @@ final class CloseDayCommand extends ClusterCommand {
   }
 
   private static boolean hasUnfinishedClose(InstrumentStatus status) {
-    InstrumentStatus.Auction auction = status.auction();
-    return auction != null
-        && (status.phase() == TradingPhase.AUCTION
-            ? auction.type() == AuctionType.CLOSING
-            : status.phase() == TradingPhase.CLOSED && auction.ending());
+    return status.auction() != null && status.auction().blocksDayClose();
   }
 
   /** A shard that does not answer is no obstacle, because the close completes without it. */
