@@ -12,3 +12,7 @@ Resolving the letter case on every interface was the other option, but HTTP prom
 **Test.** `FinalRejectionTest.shouldRejectARetryWithTheListedLetterCaseUnlessItsIdHasAResult`.
 
 **Cost.** After a wrong letter case, the corrected request needs a new ID.
+
+**Regressions.** An independent test (a model) found two. The shard assumed that nothing had executed before a stored rejection, so the retry of an archived, filled order got `unknown_instrument`.
+And the precedence of an ID's result applied to every rejection, so a later cancel turned `unknown_instrument` into `cancelled_before_arrival`. A rejection now records whether its cause was the letter case.
+Only such a one yields to an earlier use or to an archived day, and not to a cancel of its own day (`ReferenceRejectionsTest`).

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param clientOrderId must not be modified
  * @param tradingDay a request that names a later day may use the ID again
  * @param transactTimeUs see {@link ExtensionField#TRANSACT_TIME}
+ * @param hasWrongLetterCase whether the instrument was listed already, so that an earlier request
+ *     may have executed under the ID
  */
 public record ReferenceRejection(
     Reason reason,
@@ -23,8 +25,12 @@ public record ReferenceRejection(
     String symbol,
     ClientOrderId clientOrderId,
     int tradingDay,
-    long transactTimeUs) {
+    long transactTimeUs,
+    boolean hasWrongLetterCase) {
   public static final int BY_SYMBOL = -1;
+
+  // Stored in the bits above tradingDay.
+  private static final int LETTER_CASE_FLAG = 1 << Character.SIZE;
 
   public ReferenceRejection {
     if (reason != Reason.UNKNOWN_FIRM && reason != Reason.UNKNOWN_INSTRUMENT) {
@@ -41,6 +47,17 @@ public record ReferenceRejection(
       throw new IllegalArgumentException(
           "invalid clientOrderId '%s' or tradingDay %d".formatted(clientOrderId, tradingDay));
     }
+  }
+
+  public ReferenceRejection(
+      Reason reason,
+      int firm,
+      int instrumentId,
+      String symbol,
+      ClientOrderId clientOrderId,
+      int tradingDay,
+      long transactTimeUs) {
+    this(reason, firm, instrumentId, symbol, clientOrderId, tradingDay, transactTimeUs, false);
   }
 
   /** Returns the rejection of a request that names its instrument by ID. */
@@ -68,14 +85,21 @@ public record ReferenceRejection(
 
   public static ReferenceRejection readFrom(ByteReader reader) {
     try {
+      Reason reason = Reason.fromCode(reader.readByte());
+      int firm = reader.readVarInt();
+      int instrumentId = reader.readInt();
+      String symbol = reader.readString();
+      ClientOrderId clientOrderId = new ClientOrderId().readFrom(reader);
+      int dayAndFlag = reader.readVarInt();
       return new ReferenceRejection(
-          Reason.fromCode(reader.readByte()),
-          reader.readVarInt(),
-          reader.readInt(),
-          reader.readString(),
-          new ClientOrderId().readFrom(reader),
-          reader.readVarInt(),
-          reader.readLong());
+          reason,
+          firm,
+          instrumentId,
+          symbol,
+          clientOrderId,
+          dayAndFlag & ~LETTER_CASE_FLAG,
+          reader.readLong(),
+          (dayAndFlag & LETTER_CASE_FLAG) != 0);
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("invalid rejection: " + e.getMessage());
     }
@@ -87,13 +111,19 @@ public record ReferenceRejection(
     writer.writeInt(instrumentId);
     writer.writeString(symbol);
     clientOrderId.writeTo(writer);
-    writer.writeVarInt(tradingDay);
+    writer.writeVarInt(tradingDay | (hasWrongLetterCase ? LETTER_CASE_FLAG : 0));
     writer.writeLong(transactTimeUs);
   }
 
   public ReferenceRejection withInstrumentId(int value) {
     return new ReferenceRejection(
         reason, firm, value, "", clientOrderId, tradingDay, transactTimeUs);
+  }
+
+  /** Returns a copy for the instrument that has {@code symbol} in another letter case. */
+  public ReferenceRejection withListedInstrument(int listedInstrumentId) {
+    return new ReferenceRejection(
+        reason, firm, listedInstrumentId, "", clientOrderId, tradingDay, transactTimeUs, true);
   }
 
   /** Returns a copy whose day and time are at least the given ones. */
@@ -105,7 +135,8 @@ public record ReferenceRejection(
         symbol,
         clientOrderId,
         Math.max(tradingDay, minTradingDay),
-        Math.max(transactTimeUs, minTransactTimeUs));
+        Math.max(transactTimeUs, minTransactTimeUs),
+        hasWrongLetterCase);
   }
 
   private static ReferenceRejection create(

@@ -37,17 +37,26 @@ final class ReferenceAdmission {
   /** Returns whether a request with valid references repeats one that was rejected for them. */
   boolean repeatsRejectedRequest(OrderRequest request, Lookup lookup) {
     ReferenceRejection stored = rejections.findRejection(request, days.getOpenDay());
-    // Only a rejection of another letter case can follow a use of the ID, which keeps its result.
     if (stored == null
-        || (days.hasVersion6Rules()
-            && lookup == Lookup.FOUND
-            && requests.getFoundSendDay() <= stored.tradingDay())) {
+        || (stored.hasWrongLetterCase() && mayRepeatEarlierUse(request, lookup, stored))) {
       return false;
     }
     // Nothing executes before its firm and instrument are added.
     Reason archiveError =
         days.mayHaveArchivedReuse(stored) ? days.checkArchivedDays(request, lookup) : Reason.NONE;
     return !days.mayRepeatEarlierDay(request, lookup, archiveError);
+  }
+
+  /** A rejection of another letter case can follow a use of the ID, which keeps its result. */
+  private boolean mayRepeatEarlierUse(
+      OrderRequest request, Lookup lookup, ReferenceRejection stored) {
+    // A cancel of the rejected order uses its ID up.
+    boolean isEarlierUse =
+        lookup == Lookup.FOUND
+            && requests.getFoundSendDay() <= stored.tradingDay()
+            && (requests.getFoundReason() != Reason.CANCELLED_BEFORE_ARRIVAL
+                || requests.getFoundDay() < stored.tradingDay());
+    return isEarlierUse || days.checkArchivedDays(request, lookup) != Reason.NONE;
   }
 
   /**

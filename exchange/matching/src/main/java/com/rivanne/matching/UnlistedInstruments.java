@@ -60,7 +60,7 @@ public final class UnlistedInstruments {
         .filter(instrument -> instrument.symbol().equalsIgnoreCase(rejection.symbol()))
         .findFirst()
         .filter(instrument -> !instrument.symbol().equals(rejection.symbol()))
-        .map(instrument -> rejection.withInstrumentId(instrument.id()))
+        .map(instrument -> rejection.withListedInstrument(instrument.id()))
         .orElse(rejection);
   }
 

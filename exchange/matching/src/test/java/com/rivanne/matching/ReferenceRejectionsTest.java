@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReferenceRejectionsTest {
   private static final int NEW_FIRM = TestShard.FIRM_COUNT + 1;
@@ -64,6 +65,45 @@ class ReferenceRejectionsTest {
     shard.announceDays(1, 1, Timestamps.NONE);
 
     assertThat(getReason(cancel)).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CALLER, TRADING_DAY_ARCHIVED", "UNKNOWN, TRADING_DAY_REQUIRED"})
+  void shouldNotRejectAnArchivedOrderForALaterRequestsLetterCase(
+      DaySource source, Reason expectedReason) {
+    openListing();
+    OrderRequest order =
+        createBuy("a", 1, 100).setInstrumentId(NEW_INSTRUMENT_ID).setTradingDay(1, source);
+    assertThat(getReason(order)).isEqualTo(Reason.NONE);
+    shard.announceDays(1, 0, Timestamps.NONE);
+    shard.applyEntry(
+        ShardEntries.encodeRejection(ReferenceRejection.forUnlistedInstrument(order, "new")));
+    shard.announceDays(1, 1, Timestamps.NONE);
+    shard.restartFromSnapshot();
+
+    assertThat(getReason(order)).isEqualTo(expectedReason);
+    assertThat(getReason(order.setTradingDay(2, DaySource.CALLER)))
+        .isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepARejectionAfterACancelOfItsOrder(boolean hasOtherLetterCase) {
+    OrderRequest order = createBuy("a", 1, 100).setInstrumentId(NEW_INSTRUMENT_ID).setTradingDay(1);
+    if (hasOtherLetterCase) {
+      openListing();
+      shard.applyEntry(
+          ShardEntries.encodeRejection(ReferenceRejection.forUnlistedInstrument(order, "new")));
+    } else {
+      var rejection = ReferenceRejection.forRequest(order, Reason.UNKNOWN_INSTRUMENT);
+      shard.applyCommand(new ExtendListing(LISTING, false));
+      shard.applyCommand(new ImportRejections(List.of(rejection)));
+      shard.applyCommand(new ExtendListing(LISTING, true));
+    }
+    assertThat(getReason(createCancel("b", "a").setInstrumentId(NEW_INSTRUMENT_ID)))
+        .isEqualTo(Reason.UNKNOWN_ORDER);
+
+    assertThat(getReason(order)).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
   }
 
   @Test
