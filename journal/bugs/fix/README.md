@@ -59,6 +59,7 @@
 - [A FIX session that had every report could not log on after the archiving](logout-before-a-confirmation.md)
 - [A resent FIX cancel that nobody had refused was not executed](marker-lost-at-a-takeover.md)
 - [A FIX engine was locked out after a reset that was not stored](refused-reset.md)
+- [New FIX requests were refused as retries after a close](refusals-after-a-close.md)
 - [A rejected FIX report counted as delivered](rejected-report-counted-as-delivered.md)
 - [A replaced FIX connection executed an order](replaced-connection-executed.md)
 - [FIX reports waited behind requests that no shard could decide](reports-behind-endless-retries.md)

@@ -19,4 +19,7 @@ Releasing the search directly after the comparison made it and the search for a 
 The simulator accepts that answer for a change with an earlier day than its order, and `DayChecker` now compares a session's day too.
 
 **Cost.** In the first 240 s of a day, each replica looks up the order of a FIX cancel or replace without `OrderID`. In that time, a cancel from a clock that is behind the order's gets `unknown`.
-A request whose time is above the close's bound is recognized as old only by the shard's time of the open, so that clock must not be over 240 s behind the firm's.
+
+**A clock that is ahead.** An independent test (a model) wrote `TransactTime` in UTC+1, which passed the 240 s, and the lost replace changed the order again. The comparison now also runs at any time of day
+if the firm has logged a later time and an earlier day may have had the original ID (`TransactTimeTest.lostCancelOfAClockThatIsAheadDoesNotHitALaterOrder`). So under such an ID, a cancel from a clock that is
+behind its order's needs `OrderID` all day. The 240 s still apply if the order came over another interface, or no earlier day can have had its ID.

@@ -29,7 +29,14 @@ The first limit on the table marked a firm as doubtful for good. Bloom filters d
 `-DretryModel.clusterVersion=5`. `FixRebuiltRetryTest` covers the gateway's confirmations, and `UnconfirmedRequestsTest` the limit.
 
 **Cost.** A FIX request is up to 40 bytes longer in the log. One whose ID a retained day may have used needs a search of that day. A new request with the ID and the terms of another
-session's, or of an unconfirmed one, gets `unknown`. A shard holds up to 65,536 hashes, and beyond them up to 4 MiB of filters.
+session's, or of an unconfirmed one, gets `unknown`. A shard holds up to 2^20 hashes, and beyond them up to 4 MiB of filters.
+
+**Two more ways.** An independent test (a model) found these in the fix:
+
+- A market order without a time in force is IOC over HTTP and day over FIX, so its retry had other terms. `RequestTerms.hashRebuiltTerms` takes the two as equal
+  (`TransactTimeTest.marketOrderWithTheDefaultTimeInForceOfAnotherInterfaceIsARetry`).
+- The Logon's replay confirmed the first result, so a refused retry executed when the application answered `unknown` with another attempt. A shard now keeps the refusal until the close
+  (`FixRebuiltRetryTest.shouldNotExecuteRetryOfOrderWhoseReportWasLost`). Keeping it for good would block an engine that sends the same order each day.
 
 **Open.** A request of another interface whose day is archived executes again if it is repeated over FIX without `PossResend`
 (`TransactTimeTest.retryOfAnArchivedOrderOfAnotherInterfaceIsNotExecuted`). The same holds for a FIX request from before version 6. The shard's state is the same whether

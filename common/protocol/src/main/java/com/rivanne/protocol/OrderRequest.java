@@ -17,7 +17,7 @@ public final class OrderRequest {
   private static final int ORDER_TYPE_SHIFT = 3;
   private static final int MARKET = 1 << ORDER_TYPE_SHIFT;
   private static final int TIME_IN_FORCE_SHIFT = 4;
-  private static final int TIME_IN_FORCE_MASK = 0b11 << TIME_IN_FORCE_SHIFT;
+  static final int TIME_IN_FORCE_MASK = 0b11 << TIME_IN_FORCE_SHIFT;
   private static final int FILL_OR_KILL = TimeInForce.FOK.getCode() << TIME_IN_FORCE_SHIFT;
   private static final int POST_ONLY = 1 << 6;
   private static final int ATTRIBUTES_MASK = 0x7F;

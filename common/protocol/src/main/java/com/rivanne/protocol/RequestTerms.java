@@ -39,8 +39,23 @@ public final class RequestTerms {
    * this.
    */
   public static long hashTerms(OrderRequest request) {
+    return hashTerms(request, getRequiredAttributes(request));
+  }
+
+  /**
+   * As {@link #hashTerms(OrderRequest)}, but equal for the default time in force of every
+   * interface. For a market order, that is day over FIX and IOC otherwise. Snapshots hold this.
+   */
+  public static long hashRebuiltTerms(OrderRequest request) {
+    boolean isMarketIoc =
+        request.getOrderType() == OrderType.MARKET && request.getTimeInForce() == TimeInForce.IOC;
+    int ignoredBits = isMarketIoc ? OrderRequest.TIME_IN_FORCE_MASK : 0;
+    return hashTerms(request, getRequiredAttributes(request) & ~ignoredBits);
+  }
+
+  private static long hashTerms(OrderRequest request, int attributes) {
     long hash = hashKey(request, request.getClientOrderId());
-    hash = addField(hash, getRequiredAttributes(request));
+    hash = addField(hash, attributes);
     if (request.hasOriginalId()) {
       hash = addField(hash, request.getOriginalClientOrderId().getHash());
     }
@@ -55,7 +70,8 @@ public final class RequestTerms {
   }
 
   /**
-   * Returns, without the firm, the fields that {@link #hashTerms} hashes. Snapshots hold this text.
+   * Returns, without the firm, the fields that {@link #hashTerms(OrderRequest)} hashes. Snapshots
+   * hold this text.
    */
   public static String formatTerms(OrderRequest request) {
     StringBuilder text = new StringBuilder().append(request.getInstrumentId());

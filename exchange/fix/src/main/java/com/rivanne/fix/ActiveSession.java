@@ -125,7 +125,9 @@ final class ActiveSession implements FixEngine.Listener {
             Fields.getText(logon, Password.FIELD, ""),
             delivery,
             refusals);
-    logouts = new LogoutHandler(loop, engine, messages, delivery, this::getOldestPendingSequence);
+    logouts =
+        new LogoutHandler(
+            loop, engine, messages, delivery, confirmations, this::getOldestPendingSequence);
     marketWatches = venue.getMarketWatches();
     rejects = new RejectTracker(engine, delivery, refusals, initialState.unconfirmedRejects());
     gapBudget = new GapBudget(venue.getLimits().getGapPermits());

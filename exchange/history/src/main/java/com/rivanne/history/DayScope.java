@@ -19,7 +19,9 @@ record DayScope(int requestDay, boolean named, long transactTimeUs, @Nullable Re
   /** A request that may be a retry with a new transact time. */
   record RebuiltRetry(long termsHash, long sessionKey) {
     RebuiltRetry(OrderRequest request) {
-      this(RequestTerms.hashTerms(request), request.getExtensionValue(ExtensionField.SESSION_KEY));
+      this(
+          RequestTerms.hashRebuiltTerms(request),
+          request.getExtensionValue(ExtensionField.SESSION_KEY));
     }
 
     /** The confirmations of a session decide about its own requests, and about no others. */
@@ -27,7 +29,7 @@ record DayScope(int requestDay, boolean named, long transactTimeUs, @Nullable Re
       OrderRequest original = use.getRequest();
       return (sessionKey == 0
               || sessionKey != original.getExtensionValue(ExtensionField.SESSION_KEY))
-          && (use.isUsedUp() || RequestTerms.hashTerms(original) == termsHash);
+          && (use.isUsedUp() || RequestTerms.hashRebuiltTerms(original) == termsHash);
     }
   }
 

@@ -36,6 +36,7 @@ public final class EventRecorder {
   private final Event event = new Event();
   private final BustTable busts = new BustTable();
   private @Nullable ReportGenerator liveReports;
+  private long usedUpIdCount;
   private SequenceGaps gaps = SequenceGaps.NONE;
   private long lastSequence;
   // An event that starts below this sequence is in the open block.
@@ -187,6 +188,11 @@ public final class EventRecorder {
     liveReports = generator;
   }
 
+  /** Counts the original IDs that cancels have used up. No snapshot records it. */
+  public long getUsedUpIdCount() {
+    return usedUpIdCount;
+  }
+
   /** Records a rejection. A cancel with {@link Reason#UNKNOWN_ORDER} uses its original ID up. */
   public void appendRejected(OrderRequest request, Reason reason) {
     appendRejected(request, reason, false);
@@ -205,6 +211,7 @@ public final class EventRecorder {
     event.setRejection(reason, namesEarlierDay);
     if (event.consumesOriginalId()) {
       duplicates.addUsedUpId(request);
+      usedUpIdCount++;
     }
     if (request.getAction() == Action.NEW) {
       addEndedId(request.getClientOrderId());

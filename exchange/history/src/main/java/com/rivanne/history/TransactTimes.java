@@ -76,6 +76,11 @@ public final class TransactTimes {
         && !loggedTimes.containsTime(request.getFirm(), request.getTransactTimeUs());
   }
 
+  /** Returns whether the firm of {@code request} may have logged a later transact time. */
+  public boolean mightHaveLaterTime(OrderRequest request) {
+    return loggedTimes.containsTime(request.getFirm(), request.getTransactTimeUs() + 1);
+  }
+
   /**
    * Notes that the log so far has requests without their transact times, so that only the shard's
    * time can bound those.

@@ -1,5 +1,6 @@
 package com.rivanne.matching;
 
+import com.rivanne.history.EventRecorder;
 import com.rivanne.history.HistoryDays;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RequestIndex;
@@ -28,16 +29,19 @@ import com.rivanne.protocol.Timestamps;
 final class RetryGuard {
   private final HistoryDays historyDays;
   private final RequestIndex requests;
+  private final EventRecorder recorder;
   private final Markets markets;
   private final TradingDays days;
   private final UnconfirmedRequests unconfirmedRequests;
   private final ResultListener trackingListener = this::trackResult;
   private OrderRequest trackedRequest = new OrderRequest();
+  private long initialUsedUpIdCount;
   private ResultListener nextListener = ResultListener.DISCARD;
 
   RetryGuard(ShardComponents shard) {
     historyDays = shard.history.getDays();
     requests = shard.history.getRequests();
+    recorder = shard.history.getRecorder();
     markets = shard.markets;
     days = shard.days;
     unconfirmedRequests = shard.unconfirmedRequests;
@@ -50,11 +54,15 @@ final class RetryGuard {
   ResultListener trackRequest(OrderRequest request, ResultListener results) {
     unconfirmedRequests.applyConfirmations(request);
     trackedRequest = request;
+    initialUsedUpIdCount = recorder.getUsedUpIdCount();
     nextListener = results;
     return trackingListener;
   }
 
-  /** Returns {@link Lookup#FOUND} if {@code request} must get {@code trading_day_required}. */
+  /**
+   * Returns {@link Lookup#FOUND} if {@code request} must get {@code trading_day_required}. Call
+   * only for a log entry, because a possible retry stays refused until the close.
+   */
   Lookup findDoubt(OrderRequest request) {
     int openDay = days.getOpenDay();
     if (request.isDatedByCaller() || openDay == 1) {
@@ -63,6 +71,7 @@ final class RetryGuard {
     if (historyDays.mayBeRebuiltRetry(request)
         && unconfirmedRequests.mightRepeatClosedDay(request)
         && historyDays.mightHaveIdBefore(openDay, request, request.getClientOrderId())) {
+      unconfirmedRequests.addRefusal(request);
       return Lookup.FOUND;
     }
     return request.hasOriginalId()
@@ -103,7 +112,15 @@ final class RetryGuard {
     long transactTimeUs = request.getTransactTimeUs();
     return historyDays.getRequestDay(request) < days.getOpenDay()
         || (transactTimeUs != Timestamps.NONE
-            && transactTimeUs <= TransactTimes.computeBoundUs(days.getOpenTimeUs()));
+            && (transactTimeUs <= TransactTimes.computeBoundUs(days.getOpenTimeUs())
+                || mayPrecedeReuse(request)));
+  }
+
+  /** Compares only the firm's own values, because its clock may be any amount ahead. */
+  private boolean mayPrecedeReuse(OrderRequest request) {
+    return historyDays.getTransactTimes().mightHaveLaterTime(request)
+        && historyDays.mightHaveIdBefore(
+            days.getOpenDay(), request, request.getOriginalClientOrderId());
   }
 
   private void trackResult(Reason reason, long orderId, int tradingDay) {
@@ -122,6 +139,6 @@ final class RetryGuard {
     return trackedRequest.hasOriginalId()
         && !trackedRequest.hasTerms()
         && trackedRequest.getExpectedOrderId() == OrderIds.NONE
-        && (reason == Reason.UNKNOWN_ORDER || reason == Reason.ORDER_NOT_LIVE);
+        && (reason == Reason.UNKNOWN_ORDER || recorder.getUsedUpIdCount() > initialUsedUpIdCount);
   }
 }

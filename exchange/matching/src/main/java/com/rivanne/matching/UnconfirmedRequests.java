@@ -12,10 +12,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +27,20 @@ import org.jspecify.annotations.Nullable;
  * carries the confirmation, so it outlasts the archiving of its day. Owned by the shard's event
  * loop; changed only by log entries.
  *
- * <p>Above {@link #MAX_WEIGHT}, the longest queue moves into the Bloom filters of its firms, which
- * nothing confirms. So the limit can refuse a new request, but never lets a retry execute.
+ * <p>Above {@link #MAX_WEIGHT}, the longest queues are evicted. A firm with many requests in one
+ * keeps a single hash that matches all its requests, until the last of them is confirmed. Other
+ * requests move into Bloom filters, which nothing confirms. So the limit can refuse a new request,
+ * but never lets a retry execute.
  */
 final class UnconfirmedRequests {
-  static final int MAX_WEIGHT = 65_536;
+  static final int MAX_WEIGHT = 1 << 20;
 
   // In requests, which weigh 1 each.
   private static final int QUEUE_WEIGHT = 8;
   // A queue grows by doubling.
   private static final int BYTES_PER_WEIGHT = 36;
+  // That many hashes give a filter a false positive rate of 2%.
+  private static final int MAX_FILTERED_COUNT = 4096;
   private static final int FILTER_COUNT = 1024;
   private static final int FILTER_BITS_LOG2 = 15;
   private static final int FILTER_PROBE_COUNT = 4;
@@ -41,6 +48,8 @@ final class UnconfirmedRequests {
   private final Long2ObjectHashMap<RequestQueue> queuesByKey = new Long2ObjectHashMap<>();
   // Of the requests of closed days.
   private final Long2LongCounterMap closedCountsByHash = new Long2LongCounterMap(0);
+  // Of the requests that the open day has refused as possible retries.
+  private LongHashSet refusedHashes = new LongHashSet();
   // Indexed by firm, modulo the length.
   private @Nullable BitSet[] filters = {};
   private int weight;
@@ -89,6 +98,19 @@ final class UnconfirmedRequests {
     addHash(request, hashId(request, request.getOriginalClientOrderId()));
   }
 
+  /**
+   * Makes {@link #mightRepeatClosedDay} hold for {@code request} until the close. Its sender may
+   * answer the refusal with another retry, after its engine has confirmed the first result.
+   */
+  void addRefusal(OrderRequest request) {
+    long hash = hashTerms(request);
+    if (refusedHashes.size() < MAX_WEIGHT) {
+      refusedHashes.add(hash);
+    } else if (!refusedHashes.contains(hash)) {
+      addToFilter(request.getFirm(), hash);
+    }
+  }
+
   /** Removes the requests that the session of {@code request} has confirmed. */
   void applyConfirmations(OrderRequest request) {
     removeConfirmedRequests(request, ExtensionField.CONFIRMED_NUMBER);
@@ -98,12 +120,14 @@ final class UnconfirmedRequests {
   /** Returns false only if no unconfirmed request of a closed day decides {@code request}. */
   boolean mightRepeatClosedDay(OrderRequest request) {
     BitSet filter = filters.length == 0 ? null : filters[request.getFirm() % FILTER_COUNT];
-    return (filter != null || !closedCountsByHash.isEmpty())
+    return (filter != null || !closedCountsByHash.isEmpty() || !refusedHashes.isEmpty())
         && (mightContain(hashTerms(request), filter)
-            || mightContain(hashId(request, request.getClientOrderId()), filter));
+            || mightContain(hashId(request, request.getClientOrderId()), filter)
+            || closedCountsByHash.get(hashFirm(request.getFirm())) > 0);
   }
 
   void endDay() {
+    refusedHashes = new LongHashSet();
     for (RequestQueue queue : listQueues()) {
       if (queue.getCount() == 0) {
         removeQueue(queue);
@@ -127,6 +151,8 @@ final class UnconfirmedRequests {
     for (BitSet filter : filters) {
       state.writeByteArray(filter == null ? new byte[0] : filter.toByteArray());
     }
+    state.writeVarInt(refusedHashes.size());
+    refusedHashes.stream().sorted().forEach(state::writeLong);
     return writer -> writer.writeBytes(state);
   }
 
@@ -144,11 +170,14 @@ final class UnconfirmedRequests {
       byte[] bits = reader.readByteArray();
       filters[index] = bits.length == 0 ? null : BitSet.valueOf(bits);
     }
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+      refusedHashes.add(reader.readLong());
+    }
   }
 
   long estimateHeapBytes() {
     return (long) weight * BYTES_PER_WEIGHT
-        + 2L * closedCountsByHash.capacity() * Long.BYTES
+        + (2L * closedCountsByHash.capacity() + refusedHashes.capacity()) * Long.BYTES
         + ((long) filters.length << FILTER_BITS_LOG2) / Byte.SIZE;
   }
 
@@ -173,21 +202,18 @@ final class UnconfirmedRequests {
     while (queue != null
         && queue.getCount() > 0
         && RequestNumbers.isConfirmed(queue.words.peekLong(), confirmedNumber)) {
-      removeOldestRequest(queue, /* keepsHash= */ false);
+      removeOldestRequest(queue);
     }
   }
 
-  private void removeOldestRequest(RequestQueue queue, boolean keepsHash) {
+  private void removeOldestRequest(RequestQueue queue) {
     queue.words.pollLong();
     long hash = queue.words.pollLong();
-    int firm = (int) queue.words.pollLong();
+    queue.words.pollLong();
     weight--;
     if (queue.closedCount > 0) {
       queue.closedCount--;
       closedCountsByHash.decrementAndGet(hash);
-    }
-    if (keepsHash) {
-      addToFilter(firm, hash);
     }
   }
 
@@ -197,12 +223,36 @@ final class UnconfirmedRequests {
         listQueues().stream()
             .sorted(Comparator.comparingInt(RequestQueue::getCount).reversed())
             .toList();
-    for (int index = 0; weight > MAX_WEIGHT / 4 * 3; index++) {
-      RequestQueue queue = queues.get(index);
-      while (queue.getCount() > 0) {
-        removeOldestRequest(queue, /* keepsHash= */ true);
+    for (int index = 0; index < queues.size() && weight > MAX_WEIGHT / 4 * 3; index++) {
+      evictQueue(queues.get(index));
+    }
+  }
+
+  private void evictQueue(RequestQueue queue) {
+    long[] words = queue.copyWords();
+    boolean hasClosedRequests = queue.closedCount > 0;
+    Long2LongCounterMap countsByFirm = new Long2LongCounterMap(0);
+    for (int index = 0; index < words.length; index += RequestQueue.WORDS_PER_REQUEST) {
+      long firm = words[index + 2];
+      countsByFirm.addAndGet(firm, words[index + 1] == hashFirm(firm) ? MAX_FILTERED_COUNT + 1 : 1);
+      removeOldestRequest(queue);
+    }
+    removeQueue(queue);
+
+    Map<Long, Long> lastNumbersByFirm = new TreeMap<>();
+    for (int index = 0; index < words.length; index += RequestQueue.WORDS_PER_REQUEST) {
+      long firm = words[index + 2];
+      if (countsByFirm.get(firm) > MAX_FILTERED_COUNT) {
+        lastNumbersByFirm.merge(firm, words[index], Math::max);
+      } else {
+        addToFilter((int) firm, words[index + 1]);
       }
-      removeQueue(queue);
+    }
+    if (!lastNumbersByFirm.isEmpty()) {
+      RequestQueue summary = getQueue(queue.key);
+      lastNumbersByFirm.forEach(
+          (firm, number) -> appendRequest(summary, number, hashFirm(firm), firm));
+      closeRequests(summary, hasClosedRequests ? summary.getCount() : 0);
     }
   }
 
@@ -255,7 +305,7 @@ final class UnconfirmedRequests {
     for (int probe = 0; filter != null && probe < FILTER_PROBE_COUNT; probe++) {
       isInFilter &= filter.get(getFilterBit(hash, probe));
     }
-    return isInFilter || closedCountsByHash.get(hash) > 0;
+    return isInFilter || closedCountsByHash.get(hash) > 0 || refusedHashes.contains(hash);
   }
 
   private static int getFilterBit(long hash, int probe) {
@@ -268,7 +318,11 @@ final class UnconfirmedRequests {
   }
 
   private static long hashTerms(OrderRequest request) {
-    return RequestTerms.hashTerms(request) | 1;
+    return RequestTerms.hashRebuiltTerms(request) | 1;
+  }
+
+  private static long hashFirm(long firm) {
+    return BitMixer.mixBits(firm) | 1;
   }
 
   private static long hashId(OrderRequest request, ClientOrderId id) {

@@ -12,7 +12,9 @@ import com.rivanne.history.index.HashKey;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.TimeInForce;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -141,6 +143,24 @@ class TransactTimeTest {
   }
 
   @Test
+  @ExpectedToFail("Version 5 logs no session; see journal/bugs/fix/refusals-after-a-close.md")
+  void cancelWithTheIdsOfAConfirmedOneOfVersion5IsExecuted() {
+    for (int day = 1; day <= 2; day++) {
+      OrderRequest order = createOrder("1").setQuantity(day).setTransactTimeUs(100L * day);
+      OrderRequest cancel = createCancel("2", "1").setTransactTimeUs(100L * day + 1);
+      for (OrderRequest request : List.of(order, cancel)) {
+        // Only the requests of day 2 have a session key.
+        if (day == 2) {
+          Requests.numberRequest(request, ++requestNumber, requestNumber);
+        }
+        request.setTradingDay(day, DaySource.TRANSACT_TIME);
+        assertThat(shard.submitRequest(request).reason()).isEqualTo(Reason.NONE);
+      }
+      closeDay();
+    }
+  }
+
+  @Test
   void dayAboveTheOpenOneIsClamped() {
     assertAccepted(
         submitRequest(createOrder("1").setTransactTimeUs(1), DaySource.TRANSACT_TIME, 9));
@@ -159,6 +179,29 @@ class TransactTimeTest {
         .isEqualTo(lastArchivedDay == 0 ? Reason.ORDER_NOT_LIVE : Reason.ORDER_ID_MISMATCH);
     assertThat(submitTimed(createCancel("2", "1").setExpectedOrderId(order.value()), 100))
         .isEqualTo(order);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lostCancelOfAClockThatIsAheadDoesNotHitALaterOrder(int lastArchivedDay) {
+    shardTimeUs = HOUR_US;
+    closeDay();
+    submitTimed(createOrder("1"), 2 * HOUR_US);
+    closeDay();
+    archiveThrough(2 * lastArchivedDay);
+    Answer order = assertAccepted(submitTimed(createOrder("1"), 2 * HOUR_US + 2));
+
+    assertThat(submitTimed(createCancel("2", "1"), 2 * HOUR_US + 1)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(createCancel("2", "1"), 2 * HOUR_US + 3)).isEqualTo(order);
+  }
+
+  @Test
+  void marketOrderWithTheDefaultTimeInForceOfAnotherInterfaceIsARetry() {
+    OrderRequest order = createOrder("1").setOrderType(OrderType.MARKET).setPrice(0);
+    assertAccepted(submitRequest(order.setTimeInForce(TimeInForce.IOC), DaySource.UNKNOWN, 1));
+    closeDay();
+
+    assertThat(submitTimed(order.setTimeInForce(TimeInForce.DAY), 100)).isEqualTo(DAY_REQUIRED);
   }
 
   @Test

@@ -10,6 +10,8 @@ import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderRequest;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnconfirmedRequestsTest {
   private UnconfirmedRequests requests = new UnconfirmedRequests();
@@ -21,10 +23,7 @@ class UnconfirmedRequestsTest {
     requests.addRequest(other);
     IntStream.rangeClosed(1, count).forEach(number -> requests.addRequest(createOrder(number)));
     requests.endDay();
-    ByteWriter snapshot = new ByteWriter();
-    requests.captureState().accept(snapshot);
-    requests = new UnconfirmedRequests();
-    requests.restoreState(new ByteReader(snapshot.toByteArray()));
+    ByteWriter snapshot = restartFromSnapshot();
 
     assertThat(snapshot.getLength()).isLessThan(16 * UnconfirmedRequests.MAX_WEIGHT);
     assertThat(IntStream.rangeClosed(1, count))
@@ -32,6 +31,54 @@ class UnconfirmedRequestsTest {
     assertThat(requests.mightRepeatClosedDay(other)).isTrue();
     requests.applyConfirmations(other.setExtensionValue(ExtensionField.CONFIRMED_NUMBER, 2));
     assertThat(requests.mightRepeatClosedDay(other)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {70_000, 2 * UnconfirmedRequests.MAX_WEIGHT})
+  void shouldForgetABasketOfAnySizeOnceItIsConfirmed(int count) {
+    IntStream.rangeClosed(1, count).forEach(number -> requests.addRequest(createOrder(number)));
+    requests.endDay();
+    assertThat(requests.mightRepeatClosedDay(createOrder(1))).isTrue();
+    assertThat(requests.mightRepeatClosedDay(createOrder(1).setFirm(1025))).isFalse();
+
+    requests.applyConfirmations(
+        createOrder(1).setExtensionValue(ExtensionField.CONFIRMED_NUMBER, count + 1));
+
+    assertThat(IntStream.rangeClosed(1, 1000))
+        .noneMatch(number -> requests.mightRepeatClosedDay(createOrder(number)));
+  }
+
+  @Test
+  void shouldKeepEveryRequestOfManyShortQueuesBeyondTheLimit() {
+    int count = UnconfirmedRequests.MAX_WEIGHT / 8;
+    IntStream.rangeClosed(1, count)
+        .forEach(
+            number ->
+                requests.addRequest(
+                    createOrder(number).setExtensionValue(ExtensionField.SESSION_KEY, number)));
+    requests.endDay();
+
+    assertThat(IntStream.rangeClosed(1, count))
+        .allMatch(number -> requests.mightRepeatClosedDay(createOrder(number)));
+  }
+
+  @Test
+  void shouldKeepARefusalUntilTheClose() {
+    requests.addRefusal(createOrder(1));
+    restartFromSnapshot();
+
+    assertThat(requests.mightRepeatClosedDay(createOrder(1))).isTrue();
+    assertThat(requests.mightRepeatClosedDay(createOrder(1).setQuantity(2))).isFalse();
+    requests.endDay();
+    assertThat(requests.mightRepeatClosedDay(createOrder(1))).isFalse();
+  }
+
+  private ByteWriter restartFromSnapshot() {
+    ByteWriter snapshot = new ByteWriter();
+    requests.captureState().accept(snapshot);
+    requests = new UnconfirmedRequests();
+    requests.restoreState(new ByteReader(snapshot.toByteArray()));
+    return snapshot;
   }
 
   private static OrderRequest createOrder(int number) {

@@ -3,11 +3,13 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.day.DayCommand;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests with the ID and the terms of a closed day's request, and a new TransactTime. */
 class FixRebuiltRetryTest extends FixScenario {
@@ -37,6 +39,10 @@ class FixRebuiltRetryTest extends FixScenario {
     assertThat(countAnswers(58, UNKNOWN)).isOne();
     assertThat(countAnswers(150, "0")).isEqualTo(archives ? 0 : 1);
     assertAnswers(buyer, ORDER.replace("11=a", "11=0"), "150=0");
+    assertAnswers(buyer, ORDER, "58=" + UNKNOWN);
+    proposeDayCommand(DayCommand.Type.CLOSE, 2);
+    runFor(10);
+    buyer.received.clear();
     // After an archiving, the report that would confirm the order is gone.
     boolean isConfirmed = !archives && !gatewayFails;
     assertAnswers(buyer, ORDER, isConfirmed ? "150=0" : "58=" + UNKNOWN);
@@ -71,6 +77,40 @@ class FixRebuiltRetryTest extends FixScenario {
   }
 
   @Test
+  void shouldConfirmDirectAnswerBeforeAnsweringLogout() {
+    buyer.sendMessage(MASS_CANCEL);
+    buyer.endConnection(true);
+    runFor(3);
+    closeFirstDay(false);
+    logOnWithReset();
+
+    assertAnswers(buyer, MASS_CANCEL, "35=r|58=");
+  }
+
+  @Test
+  void shouldKeepConfirmationAfterLostStatusAnswers() {
+    assertConfirmationOutlastsLostAnswers("35=H|11=a%d|55=SIM0|54=1");
+  }
+
+  @Test
+  @ExpectedToFail("A request carries two ranges; see journal/bugs/fix/refusals-after-a-close.md")
+  void shouldKeepConfirmationAfterLostAnswersOfAnotherShard() {
+    assertConfirmationOutlastsLostAnswers("35=F|11=c%d|41=x|55=SIM1|54=1");
+  }
+
+  @Test
+  void shouldReuseIdOfEndedOrderWhoseCancelRejectWasLost() {
+    assertAnswers(buyer, ORDER + "|59=3", "150=0", "150=4");
+    buyer.dropInput();
+    assertAnswers(buyer, "35=F|11=c|41=a|55=SIM0|54=1");
+    disconnectBuyer();
+    closeFirstDay(false);
+    logOnWithReset();
+
+    assertAnswers(buyer, ORDER, "150=0");
+  }
+
+  @Test
   void shouldExecuteOrderOfAnotherSessionOnlyIfItsTermsDiffer() {
     assertAnswers(buyer, ORDER, "150=0");
     assertAnswers(buyer, ORDER.replace("11=a", "11=b"), "150=0");
@@ -91,6 +131,24 @@ class FixRebuiltRetryTest extends FixScenario {
     assertAnswers(buyer, cancel, "58=" + UNKNOWN);
     assertAnswers(buyer, cancel + "|97=Y", "58=" + UNKNOWN);
     assertAnswers(buyer, "35=F|11=c|41=a|55=SIM0|54=1", "150=4");
+  }
+
+  /** Two connections each confirm one answer to {@code requestFormat}, and lose the next one. */
+  private void assertConfirmationOutlastsLostAnswers(String requestFormat) {
+    assertAnswers(buyer, ORDER + "|59=3", "150=0", "150=4");
+    for (int index = 0; index < 2; index++) {
+      buyer.sendMessage(requestFormat.formatted(2 * index));
+      runFor(3);
+      buyer.dropInput();
+      buyer.sendMessage(requestFormat.formatted(2 * index + 1));
+      runFor(1);
+      disconnectBuyer();
+      logOnWithReset();
+    }
+    closeFirstDay(false);
+    buyer.received.clear();
+
+    assertAnswers(buyer, ORDER + "|59=3", "150=0", "150=4");
   }
 
   private void logOnWithReset() {

@@ -19,7 +19,8 @@ public final class ConfirmationTracker {
   // What it had confirmed when it sent the Heartbeat with heartbeatSequence.
   private ConfirmedRequests latest;
   private int heartbeatSequence;
-  // Above the MsgSeqNum of the latest request, or 0 without one.
+  private int latestSequence;
+  // Above the MsgSeqNum of the latest request for a shard's log, or 0 without one.
   private int requestEndSequence;
   // The requests before this MsgSeqNum were answered before the pending probe.
   private int probedEndSequence = NO_PROBE;
@@ -34,7 +35,7 @@ public final class ConfirmationTracker {
 
   /** Call for each application message, in the order of {@code sequence}. */
   public void addRequest(int sequence) {
-    requestEndSequence = sequence + 1;
+    latestSequence = sequence;
     // A Heartbeat can overtake the requests in a gap.
     if (sequence > heartbeatSequence) {
       confirmed = latest;
@@ -43,7 +44,8 @@ public final class ConfirmationTracker {
 
   /** Gives {@code request}, which is of the latest message, its number and the confirmations. */
   public void stampRequest(OrderRequest request) {
-    confirmed.stampRequest(request, requestEndSequence - 1);
+    requestEndSequence = latestSequence + 1;
+    confirmed.stampRequest(request, latestSequence);
   }
 
   /** {@code oldestUnansweredSequence} is Integer.MAX_VALUE if every request has been answered. */

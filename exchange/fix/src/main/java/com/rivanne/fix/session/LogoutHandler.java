@@ -14,8 +14,9 @@ import quickfix.field.Text;
 
 /**
  * Answers an initiator's Logout. The answer waits for the results of earlier requests, which a
- * reset would keep from being resent. It also waits for the confirmation of the last reports,
- * without which the session could not continue once their day is archived. Owned by the event loop.
+ * reset would keep from being resent. It also waits for the confirmation of the last reports and
+ * results, without which the session could neither continue once their day is archived, nor send
+ * the same requests on a later day. Owned by the event loop.
  */
 public final class LogoutHandler {
   // Below the 2 s for which QuickFIX engines wait for the answer to a Logout.
@@ -29,6 +30,7 @@ public final class LogoutHandler {
   private final FixEngine engine;
   private final RecentMessages messages;
   private final DeliveryTracker delivery;
+  private final ConfirmationTracker confirmations;
   private final IntSupplier oldestPendingSequence;
   private @Nullable Message logout;
   private long arrivalTimeNs;
@@ -41,11 +43,13 @@ public final class LogoutHandler {
       FixEngine engine,
       RecentMessages messages,
       DeliveryTracker delivery,
+      ConfirmationTracker confirmations,
       IntSupplier oldestPendingSequence) {
     this.loop = loop;
     this.engine = engine;
     this.messages = messages;
     this.delivery = delivery;
+    this.confirmations = confirmations;
     this.oldestPendingSequence = oldestPendingSequence;
   }
 
@@ -99,7 +103,8 @@ public final class LogoutHandler {
                 + " on may lack an answer; log on without a reset to receive it");
       }
     } else if (readsHeartbeats
-        && delivery.hasUnconfirmedReports()
+        && (delivery.hasUnconfirmedReports()
+            || confirmations.needsProbe(/* hasUnansweredRequests= */ false))
         && elapsedNs < CONFIRMATION_TIMEOUT_NS) {
       delivery.requestConfirmation();
     } else {
