@@ -15,3 +15,7 @@ requests that the engine stored below that number get no answer.
 **Tests.** `FixReconnectTest.shouldAcceptLogonAfterRefusedReset`, `ReopenTest.shouldContinueAFixSessionThatWasResetInTheAbandonedHistory`.
 
 **Cost.** In both cases, an engine with a stale store is accepted too, as it would be with a reset.
+
+**A regression.** An independent test of FIX (a model) found that a refusal was remembered for good. Long after another gateway had accepted the engine, a Logon that was too low for another reason passed as that
+reset, and a fill was lost. The stored session now has the `SendingTime` of its last accepted Logon, and only a later refused reset counts
+(`FixReconnectTest.shouldForgetARefusedResetOnceAnotherGatewayHasAcceptedALogon`). A reset that is refused for an invalid field, its `SendingTime` or its token is not remembered, and still locks the engine out.

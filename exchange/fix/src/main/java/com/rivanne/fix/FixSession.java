@@ -234,7 +234,7 @@ public final class FixSession {
       String token = Fields.getText(logon, Password.FIELD, "");
       SessionOptions options = SessionOptions.parseLogon(logon);
       if (options.resetsSequences()) {
-        venue.limits().getLostResets().addSession(token, options.name());
+        venue.limits().getLostResets().addSession(token, options.name(), options.sendingTimeMs());
       }
       if (logonPresence == null) {
         logonPresence = new LogonPresence(venue, token, options.cancelOnDisconnect());

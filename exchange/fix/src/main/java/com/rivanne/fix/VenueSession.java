@@ -86,7 +86,7 @@ final class VenueSession implements StateStore.Listener {
     submitter = new OrderSubmitter(venue, requests, fence);
     listingBarrier = new ListingBarrier(venue.loop(), requests, listener::onBacklogChange);
     marketWatches = new MarketWatches(venue, token, listener::onFailure);
-    store = new StateStore(venue.loop(), requests, options.name(), fence, this);
+    store = new StateStore(venue.loop(), requests, options, fence, this);
   }
 
   EventLoop getLoop() {
@@ -210,7 +210,9 @@ final class VenueSession implements StateStore.Listener {
         !options.resetsSequences()
             && options.logonSequence() < state.nextInboundSequence()
             && (historyChanged
-                || getLimits().getLostResets().containsSession(token, options.name()));
+                || getLimits()
+                    .getLostResets()
+                    .hasResetAfter(token, options.name(), store.getPreviousLogonTimeMs()));
     loadedState =
         options.resetsSequences() || followsLostReset ? state.withSequencesReset() : state;
     if (!options.resetsSequences() && historyChanged) {

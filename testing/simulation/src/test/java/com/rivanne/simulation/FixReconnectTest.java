@@ -30,6 +30,34 @@ class FixReconnectTest extends FixScenario {
   }
 
   @Test
+  void shouldForgetARefusedResetOnceAnotherGatewayHasAcceptedALogon() throws Exception {
+    disconnectBuyer();
+    buyer.resetSequences();
+    SharedLimits refusingLimits = new SharedLimits(4 << 20);
+    buyer.limits = refusingLimits;
+    buyer.logonFields.put(7001, "999999");
+    buyer.setConnecting(true);
+    waitUntil(() -> !buyer.logoutTexts.isEmpty());
+    buyer.setConnecting(false);
+    runFor(2);
+    buyer.logonFields.put(7001, "1");
+    buyer.limits = new SharedLimits(4 << 20);
+    buyer.resetSequences();
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLoggedOn);
+    resetAfterOrders();
+
+    // The engine has lost its last writes.
+    buyer.limits = refusingLimits;
+    buyer.session.setNextSenderMsgSeqNum(2);
+    buyer.setConnecting(true);
+    runFor(3);
+
+    assertThat(buyer.logoutTexts.getLast()).contains("too low");
+    assertThat(buyer.session.isLoggedOn()).isFalse();
+  }
+
+  @Test
   @ExpectedToFail("No gateway has seen the reset; see journal/bugs/fix/refused-reset.md")
   void shouldAcceptLogonAfterResetThatReachedNoGateway() throws Exception {
     resetAfterOrders();

@@ -2,6 +2,7 @@ package com.rivanne.fix.message;
 
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -63,8 +64,11 @@ public final class MessageParser {
     return message;
   }
 
-  /** Makes the checks of fields and time that the engine would make only after a takeover. */
-  public static void validateLogon(Message logon) throws InvalidFieldException {
+  /**
+   * Makes the checks of fields and time that the engine would make only after a takeover. Returns
+   * the SendingTime in milliseconds since 1970.
+   */
+  public static long validateLogon(Message logon) throws InvalidFieldException {
     if (!Fields.getText(logon.getHeader(), BeginString.FIELD, "").equals(DICTIONARY.getVersion())) {
       throw new InvalidFieldException("BeginString (8) must be " + DICTIONARY.getVersion());
     }
@@ -83,6 +87,7 @@ public final class MessageParser {
               + Session.DEFAULT_MAX_LATENCY
               + " s of the current UTC time");
     }
+    return sendingTime.toInstant(ZoneOffset.UTC).toEpochMilli();
   }
 
   private static void setFirm(Message message, String account) {

@@ -38,7 +38,8 @@ public record SessionOptions(
     int heartbeatSeconds,
     ReportStart reportStart,
     SelfTradePrevention selfTradePrevention,
-    @Nullable CancelOnDisconnect cancelOnDisconnect) {
+    @Nullable CancelOnDisconnect cancelOnDisconnect,
+    long sendingTimeMs) {
   public static final int ALL_FIRMS = 0;
 
   private static final String ORDER_ENTRY_COMP_ID = "RIVANNE";
@@ -94,7 +95,7 @@ public record SessionOptions(
         Fields.getPositiveInt(logon, CustomTags.CANCEL_ON_DISCONNECT_MS, Logon.MAX_GRACE_PERIOD_MS);
     int heartbeatSeconds = parseHeartbeatSeconds(logon);
     checkHeartbeatSeconds(heartbeatSeconds, graceMs > 0);
-    MessageParser.validateLogon(logon);
+    long sendingTimeMs = MessageParser.validateLogon(logon);
     return new SessionOptions(
         name,
         target.equals(DROP_COPY_COMP_ID),
@@ -104,7 +105,8 @@ public record SessionOptions(
         heartbeatSeconds,
         Fields.getConstant(logon, CustomTags.REPORT_START, ReportStart.RESUME),
         Fields.getConstant(logon, CustomTags.SELF_TRADE_PREVENTION, SelfTradePrevention.NONE),
-        graceMs == 0 ? null : new CancelOnDisconnect(Duration.ofMillis(graceMs), name));
+        graceMs == 0 ? null : new CancelOnDisconnect(Duration.ofMillis(graceMs), name),
+        sendingTimeMs);
   }
 
   /**
@@ -130,7 +132,8 @@ public record SessionOptions(
         requested.heartbeatSeconds,
         ReportStart.RESUME,
         selfTradePrevention,
-        cancelOnDisconnect);
+        cancelOnDisconnect,
+        sendingTimeMs);
   }
 
   /** There is no session schedule, so an initiator may reset both sequences at any Logon. */
@@ -158,7 +161,8 @@ public record SessionOptions(
         heartbeatSeconds,
         value,
         selfTradePrevention,
-        cancelOnDisconnect);
+        cancelOnDisconnect,
+        sendingTimeMs);
   }
 
   /**

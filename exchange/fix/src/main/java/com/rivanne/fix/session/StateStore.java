@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * operation is in flight at a time, and is repeated until it is answered. Owned by the event loop.
  *
  * <pre>
- * value = nonce:i64 [0 streamFence] sessionState
+ * value = nonce:i64 [0 logonTimeMs:i64 streamFence] sessionState
  * </pre>
  */
 public final class StateStore {
@@ -38,20 +38,27 @@ public final class StateStore {
 
   private final EventLoop loop;
   private final String name;
+  private final long logonTimeMs;
   private final StreamFence fence;
   private final Listener listener;
   private ClientSession client;
   private long version = SwapCheckpoint.READ_ONLY;
   private @Nullable SwapCheckpoint operation;
   private long sentAtNs;
+  private long previousLogonTimeMs;
   private @Nullable SessionState savingState;
   private @Nullable SessionState queuedState;
 
   public StateStore(
-      EventLoop loop, ClientSession client, String name, StreamFence fence, Listener listener) {
+      EventLoop loop,
+      ClientSession client,
+      SessionOptions options,
+      StreamFence fence,
+      Listener listener) {
     this.loop = loop;
     this.client = client;
-    this.name = name;
+    name = options.name();
+    logonTimeMs = options.sendingTimeMs();
     this.fence = fence;
     this.listener = listener;
   }
@@ -62,6 +69,11 @@ public final class StateStore {
     if (operation != null) {
       sendOperation(operation);
     }
+  }
+
+  /** Returns the SendingTime of the Logon that saved the loaded state, or 0 if that is unknown. */
+  public long getPreviousLogonTimeMs() {
+    return previousLogonTimeMs;
   }
 
   public boolean isIdle() {
@@ -81,6 +93,7 @@ public final class StateStore {
     // A nonce, by which the answer to a repeated operation shows whether the first one succeeded.
     value.writeLong(loop.getRandom().nextLong());
     value.writeByte(FENCE_MARKER);
+    value.writeLong(logonTimeMs);
     fence.writeTo(value);
     state.writeTo(value);
     SessionState shorterState =
@@ -133,6 +146,7 @@ public final class StateStore {
         ByteReader reader = new ByteReader(value);
         reader.skipBytes(Long.BYTES);
         if (reader.readByte() == FENCE_MARKER) {
+          previousLogonTimeMs = reader.readLong();
           fence.readFrom(reader);
         } else {
           reader.setPosition(Long.BYTES);

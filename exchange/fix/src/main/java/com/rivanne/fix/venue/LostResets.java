@@ -1,7 +1,7 @@
 package com.rivanne.fix.venue;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * The sessions whose Logon with MsgSeqNum 1 this process has not accepted. An engine with a daily
@@ -12,21 +12,22 @@ public final class LostResets {
 
   private record SessionKey(String token, String name) {}
 
-  // Oldest first.
-  private final SequencedSet<SessionKey> sessions = new LinkedHashSet<>();
+  // The SendingTime of each session's latest such Logon, oldest first.
+  private final SequencedMap<SessionKey, Long> resetTimesMs = new LinkedHashMap<>();
 
-  public synchronized void addSession(String token, String name) {
-    sessions.addLast(new SessionKey(token, name));
-    if (sessions.size() > MAX_SESSION_COUNT) {
-      sessions.removeFirst();
+  public synchronized void addSession(String token, String name, long sendingTimeMs) {
+    resetTimesMs.putLast(new SessionKey(token, name), sendingTimeMs);
+    if (resetTimesMs.size() > MAX_SESSION_COUNT) {
+      resetTimesMs.pollFirstEntry();
     }
   }
 
-  public synchronized boolean containsSession(String token, String name) {
-    return sessions.contains(new SessionKey(token, name));
+  /** A reset is obsolete once any gateway has accepted a later Logon, at {@code logonTimeMs}. */
+  public synchronized boolean hasResetAfter(String token, String name, long logonTimeMs) {
+    return resetTimesMs.getOrDefault(new SessionKey(token, name), Long.MIN_VALUE) > logonTimeMs;
   }
 
   public synchronized void removeSession(String token, String name) {
-    sessions.remove(new SessionKey(token, name));
+    resetTimesMs.remove(new SessionKey(token, name));
   }
 }
