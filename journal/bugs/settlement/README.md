@@ -8,3 +8,4 @@
 - [A diverged replica's fills settled, or stopped the ledger](settlement-on-a-majority.md)
 - [Settlement counted the configured replicas, not the voters](settlement-quorum-of-voters.md)
 - [A report that was lost before a day close stopped all credit counts](credit-counts-stop.md)
+- [The fill buffers of past sweeps made empty books refuse orders](fill-buffers-kept-their-peak.md)

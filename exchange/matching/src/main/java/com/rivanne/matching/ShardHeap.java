@@ -16,11 +16,12 @@ final class ShardHeap {
             orders.estimateHeapBytes(),
             orders.estimateSnapshotBytes(),
             orders.estimateCopyBytes());
+    HeapUsage fills =
+        createCopiedUsage(shard.epochs.estimateHeapBytes(), shard.epochs.estimateCopyBytes());
     // A snapshot copies these parts whole.
     long copiedBytes =
         shard.checkpoints.estimateHeapBytes()
             + shard.engine.getExposures().estimateHeapBytes()
-            + shard.epochs.estimateHeapBytes()
             + shard.streams.estimateHeapBytes()
             + shard.aliases.estimateHeapBytes()
             + shard.commands.getSessions().estimateHeapBytes()
@@ -31,8 +32,14 @@ final class ShardHeap {
             + shard.auctions.getClosingPrices().estimateHeapBytes()
             + shard.unconfirmedRequests.estimateHeapBytes()
             + shard.fillLocator.estimateHeapBytes();
-    var copiedParts =
-        new HeapUsage(0, 0, copiedBytes, OrderStore.ENCODED_COPY_COUNT * copiedBytes, copiedBytes);
-    return books.addUsage(copiedParts).addUsage(shard.history.estimateHeapUsage());
+    return books
+        .addUsage(fills)
+        .addUsage(createCopiedUsage(copiedBytes, copiedBytes))
+        .addUsage(shard.history.estimateHeapUsage());
+  }
+
+  private static HeapUsage createCopiedUsage(long allocatedBytes, long copiedBytes) {
+    return new HeapUsage(
+        0, 0, allocatedBytes, OrderStore.ENCODED_COPY_COUNT * copiedBytes, copiedBytes);
   }
 }

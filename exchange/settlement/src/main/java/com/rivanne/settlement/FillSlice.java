@@ -5,7 +5,9 @@ package com.rivanne.settlement;
  * is valid until the next seal.
  */
 public final class FillSlice {
-  private long[] words = {};
+  private static final long[] NO_WORDS = {};
+
+  private long[] words = NO_WORDS;
   private int firstFill;
   private int fillCount;
 
@@ -13,6 +15,11 @@ public final class FillSlice {
     words = newWords;
     firstFill = newFirstFill;
     fillCount = newFillCount;
+  }
+
+  /** Drops the reference to the epoch's buffer, which would otherwise outlive the epoch. */
+  public void clearFills() {
+    wrapWords(NO_WORDS, 0, 0);
   }
 
   public int getFillCount() {

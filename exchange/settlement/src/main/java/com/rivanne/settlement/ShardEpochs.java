@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * exports the delta, so it costs the order path nothing.
  *
  * <p>The buffer of a settled delta is reused for a later epoch, unless a worker might still read
- * it: the delta has left this class, other than in a {@link DeltaLease} that is closed.
+ * it: the delta has left this class, other than in a {@link DeltaLease} that is closed. Each
+ * seal releases the empty buffers that are far larger than any unsettled epoch.
  */
 public final class ShardEpochs {
   public static final long EPOCH_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -39,6 +40,9 @@ public final class ShardEpochs {
 
   private static final int SNAPSHOT_VERSION = 3;
   private static final int MAX_SPARE_BUFFERS = 2;
+  // Twice the factor by which a buffer grows, so that a steady load allocates none.
+  private static final int MAX_CAPACITY_RATIO = 4;
+  private static final int MIN_EXPECTED_FILL_COUNT = 64;
 
   private final NavigableMap<Long, ShardDelta> unsettledDeltas = new TreeMap<>();
   // The open leases of the unsettled deltas that have left this class in no other way.
@@ -181,6 +185,7 @@ public final class ShardEpochs {
       openDigest = 0;
     }
     sealedEpoch = newSealedEpoch;
+    releaseOversizedBuffers();
   }
 
   /** Returns the delta of {@code epoch}, or null if it is open, settled or without fills. */
@@ -275,7 +280,15 @@ public final class ShardEpochs {
     return epochs;
   }
 
-  /** Returns the heap of the unsettled fills. */
+  /** Returns the bytes of the unsettled fills, which a snapshot or backup copies. */
+  public long estimateCopyBytes() {
+    return (openFillCount
+            + unsettledDeltas.values().stream().mapToLong(ShardDelta::fillCount).sum())
+        * FillWords.WORD_COUNT
+        * Long.BYTES;
+  }
+
+  /** Returns the heap of all fill buffers, including their unused capacity. */
   public long estimateHeapBytes() {
     return (openFills.length
             + unsettledDeltas.values().stream().mapToLong(delta -> delta.fills().length).sum()
@@ -285,6 +298,19 @@ public final class ShardEpochs {
 
   private void growOpenFills() {
     openFills = Arrays.copyOf(openFills, FillWords.WORD_COUNT * (2 * openFillCount + 1));
+  }
+
+  /** The open epoch must have no fill. */
+  private void releaseOversizedBuffers() {
+    int expectedFillCount = MIN_EXPECTED_FILL_COUNT;
+    for (ShardDelta delta : unsettledDeltas.values()) {
+      expectedFillCount = Math.max(expectedFillCount, delta.fillCount());
+    }
+    long maxWordCount = (long) MAX_CAPACITY_RATIO * FillWords.WORD_COUNT * expectedFillCount;
+    spareBuffers.removeIf(buffer -> buffer.length > maxWordCount);
+    if (openFills.length > maxWordCount) {
+      openFills = new long[FillWords.WORD_COUNT * expectedFillCount];
+    }
   }
 
   private void removeSettledDeltas() {

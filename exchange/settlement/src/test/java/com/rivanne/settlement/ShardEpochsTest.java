@@ -6,11 +6,16 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.MatchedTrade;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardEpochsTest {
   private final ShardEpochs epochs = new ShardEpochs();
@@ -117,6 +122,46 @@ class ShardEpochsTest {
     assertThat(listFirstFill(openLease.getDelta())).containsExactly(0, 1, 2, 100, 5);
     assertThat(listFirstFill(closedLease.getDelta())).startsWith(7, 8, 9, 102);
     assertThat(epochs.leaseDelta(1)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 100})
+  void shouldReleaseTheBuffersOfSettledLargeEpochs(int laterFillCount) {
+    for (int epoch = 1; epoch <= 10; epoch++) {
+      fillAndSealEpoch(epoch <= 5 ? 100_000 : laterFillCount);
+    }
+
+    assertThat(epochs.estimateHeapBytes()).isLessThan(32 << 10);
+  }
+
+  @Test
+  void shouldReuseBuffersWhileTheFillCountVariesByAFactorOfTwo() {
+    Set<long[]> buffers = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int epoch = 1; epoch <= 100; epoch++) {
+      fillAndSealEpoch(epoch % 3 == 0 ? 10_000 : 5_000);
+      try (DeltaLease lease = epochs.leaseDelta(epoch)) {
+        buffers.add(lease.getDelta().fills());
+      }
+    }
+
+    assertThat(buffers).hasSizeLessThan(10);
+  }
+
+  @Test
+  void shouldCountOnlyUnsettledFillsAsCopiedBytes() {
+    fillAndSealEpoch(1_000);
+    fillAndSealEpoch(1_000);
+    epochs.addFill(0, 1, 2, 100, 5);
+
+    assertThat(epochs.estimateCopyBytes()).isEqualTo(1_001 * 16);
+    assertThat(epochs.estimateHeapBytes()).isGreaterThan(2_000 * 16);
+  }
+
+  private void fillAndSealEpoch(int fillCount) {
+    for (int fill = 0; fill < fillCount; fill++) {
+      epochs.addFill(0, 1, 2, 100, 5);
+    }
+    epochs.sealEpochs(epochs.getOpenEpoch(), epochs.getSealedEpoch());
   }
 
   @Test

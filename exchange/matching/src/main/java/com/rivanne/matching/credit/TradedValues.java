@@ -172,6 +172,7 @@ public final class TradedValues {
       epochs.loadFills(readFillCount, endFillCount, fills);
       addSlice();
     }
+    fills.clearFills();
   }
 
   private void preloadArrays() {
