@@ -10,3 +10,4 @@
 - [`/metrics` hung on a stalled file system](metrics-on-a-stalled-file-system.md)
 - [`GET /v1/instruments` showed outdated halts](outdated-halts-over-http.md)
 - [One paused node delayed all HTTP reads](reads-behind-a-silent-node.md)
+- [A connection stayed open after a refused request](refused-connection-stayed-open.md)

@@ -3,7 +3,6 @@ package com.rivanne.web.server;
 import com.rivanne.gateway.limits.SharedPool;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -145,7 +144,7 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
       case Exchange.Refused refused ->
           writeResponse(
                   context, context.executor(), refused.response(), HttpVersion.HTTP_1_1, false)
-              .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+              .addListener(write -> finishAnswer(context, write.isSuccess()));
       case Exchange.Accepted accepted -> {
         running = accepted;
         // The response is counted on the thread that creates it, before it waits in any queue.
@@ -208,13 +207,17 @@ final class ResponseSequencer extends SimpleChannelInboundHandler<Exchange> {
         .addListener(
             write -> {
               responseBuffers.addAmount(owner, -bodyBytes);
-              answering = false;
-              if (!write.isSuccess() || !keepAlive || (inputClosed && exchanges.isEmpty())) {
-                var _ = context.close();
-              } else if (!exchanges.isEmpty()) {
-                answerFirstExchange(context);
-              }
+              finishAnswer(context, write.isSuccess() && keepAlive);
             });
+  }
+
+  private void finishAnswer(ChannelHandlerContext context, boolean mayStayOpen) {
+    answering = false;
+    if (!mayStayOpen || (inputClosed && exchanges.isEmpty())) {
+      var _ = context.close();
+    } else if (!exchanges.isEmpty()) {
+      answerFirstExchange(context);
+    }
   }
 
   private static ChannelFuture writeResponse(

@@ -121,6 +121,23 @@ class WebServerTest {
   }
 
   @Test
+  void shouldCloseAfterARefusalOnceTheClientHasClosedItsOutput() throws IOException {
+    startServer(Duration.ofHours(1));
+    String malformedGet = GET.replace("fast", "fast?a=%zz");
+    String oversizedPost = formatPost("/slow", "x".repeat(MAX_BODY_BYTES + 1));
+    for (String request : List.of(malformedGet, oversizedPost, GET + malformedGet)) {
+      Socket closedBeforeResponse = sendText(request);
+      closedBeforeResponse.shutdownOutput();
+      assertThat(readUntilClosed(closedBeforeResponse)).containsPattern("HTTP/1.1 (400|413)");
+
+      Socket closedAfterResponse = sendText(request);
+      assertThat(closedAfterResponse.getInputStream().read()).isEqualTo('H');
+      closedAfterResponse.shutdownOutput();
+      assertThat(readUntilClosed(closedAfterResponse)).containsPattern("TTP/1.1 (400|413)");
+    }
+  }
+
+  @Test
   void shouldBoundEachBodyAndAllBodies() throws Exception {
     startServer(Duration.ofMinutes(1));
     String fullPost = formatPost("/slow", "x".repeat(MAX_BODY_BYTES));
