@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * exports the delta, so it costs the order path nothing.
  *
  * <p>The buffer of a settled delta is reused for a later epoch, unless a worker might still read
- * it: the delta has left this class, other than in a {@link DeltaLease} that is closed. Each
- * seal releases the empty buffers that are far larger than any unsettled epoch.
+ * it: the delta has left this class, other than in a {@link DeltaLease} that is closed. Each seal
+ * releases the empty buffers that are far larger than any unsettled epoch.
  */
 public final class ShardEpochs {
   public static final long EPOCH_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);

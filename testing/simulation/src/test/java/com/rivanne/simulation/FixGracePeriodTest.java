@@ -8,6 +8,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The grace period of a FIX session whose engine falls silent, or whose gateway stalls. */
 class FixGracePeriodTest extends FixScenario {
@@ -97,6 +98,32 @@ class FixGracePeriodTest extends FixScenario {
     initiator.disconnect();
     runFor(4);
     assertThat(isOrderCancelled()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A gateway that reaches no shard logs the engine out, though no other can serve it",
+      withExceptions = AssertionError.class)
+  void shouldKeepOrderWhileMatchingNodesPauseAndTheFailoverGatewayIsSilent() {
+    SimulatedNode gateway = findOtherGateway();
+    SimulatedNode silentGateway = buyer.getGateway();
+    initiator.logOn(gateway, "7002=2000");
+    initiator.exchangeMessage(ORDER);
+    silentGateway.getHost().pauseProcess();
+    cluster.getNodes(Role.MATCHING).forEach(node -> node.getHost().pauseProcess());
+    runFor(4);
+    cluster.getNodes(Role.MATCHING).forEach(node -> node.getHost().resumeProcess());
+
+    if (initiator.isClosedByGateway()) {
+      initiator.disconnect();
+      // The engine's connect timeout at silentGateway.
+      runFor(10);
+      initiator.logOn(gateway, "7002=2000");
+    }
+
+    silentGateway.getHost().resumeProcess();
+    runFor(20);
+    assertThat(isOrderCancelled()).isFalse();
   }
 
   @Test
