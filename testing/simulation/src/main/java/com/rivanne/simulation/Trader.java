@@ -19,7 +19,9 @@ import com.rivanne.simulation.history.Request;
 import com.rivanne.simulation.history.RequestDays;
 import com.rivanne.simulation.history.Submission;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Sends requests and queries through one client, and records them with their answers. */
@@ -30,6 +32,7 @@ final class Trader {
   private final SimulatedCluster cluster;
   private final SimulatedClient client;
   private final PendingRequests pendingRequests;
+  private final Map<Request.Key, Integer> earliestDayByKey = new HashMap<>();
   private boolean resending;
   private long submissionCount;
   private int unansweredCount;
@@ -64,14 +67,22 @@ final class Trader {
     long startTimeNs = run.getTimeNs();
     long seenFillEpoch = client.getSeenFillEpoch();
     listIds(request).forEach(id -> recordSentId(request.key().firm(), getShard(request.key()), id));
+    DaySource source = selectSource(request.key());
+    int firstDay = assignTradingDay(request);
+    // The client gives a request without a day the day of its session.
+    int attemptDay = source == DaySource.UNKNOWN ? getCurrentDay() : firstDay;
+    history.getTradingDays().addAttempt(request, attemptDay);
+    // It keeps the day of its own earlier attempt if that result is unknown.
+    int earliestDay = earliestDayByKey.merge(request.key(), attemptDay, Math::min);
+    recordSource(request.key().firm(), getShard(request.key()), source);
 
     unansweredCount++;
     client.submitRequest(
-        stampDay(request.toOrderRequest(), assignTradingDay(request), selectSource(request.key())),
+        stampDay(request.toOrderRequest(), firstDay, source),
         number,
         (reason, orderId, day) -> {
           unansweredCount--;
-          checkDayRefusal(request, reason);
+          checkDayRefusal(request, earliestDay, reason);
           pendingRequests.addResult(
               request, getShard(request.key()), reason, () -> submitRequest(request));
           if (reason.endsRetries()) {
@@ -98,6 +109,7 @@ final class Trader {
       String key = massCancel.clientOrderId() + " on shard " + shard;
       recordSentId(massCancel.firm(), shard, massCancel.clientOrderId());
       DaySource source = RequestDays.selectSource(key);
+      recordSource(massCancel.firm(), shard, source);
       if (source == DaySource.CALLER && history.getTradingDays().reuseKey(key, getCurrentDay())) {
         run.coverage().countEvent("ID of an earlier day used again");
       }
@@ -182,14 +194,15 @@ final class Trader {
     return history.getTradingDays().assignDay(key, getCurrentDay());
   }
 
-  private void checkDayRefusal(Request request, Reason reason) {
+  private void checkDayRefusal(Request request, int earliestDay, Reason reason) {
     Request.Key key = request.key();
     RequestDays days = history.getTradingDays();
     checkRule(
         reason != Reason.TRADING_DAY_NOT_OPEN, "every shard has opened the day of a logon", key);
     boolean needsArchivedDay =
         reason == Reason.TRADING_DAY_REQUIRED
-            && (selectSource(key) == DaySource.CALLER || !days.mayNameLaterOrder(request));
+            && (selectSource(key) == DaySource.CALLER
+                || !days.mayNameLaterOrder(request, getShard(key), earliestDay));
     checkRule(
         !needsArchivedDay || (selectSource(key) != DaySource.CALLER && days.mayHaveArchivedDay(1)),
         "only a request that names no day is asked for it, and only after an archiving",
@@ -214,6 +227,12 @@ final class Trader {
 
   private void recordSentId(int firm, int shard, String id) {
     history.getTradingDays().getSentIds().addId(firm, shard, id, getCurrentDay());
+  }
+
+  private void recordSource(int firm, int shard, DaySource source) {
+    if (source == DaySource.CALLER) {
+      history.getTradingDays().allowIdReuse(firm, shard);
+    }
   }
 
   /** Also holds for an instrument that is yet to be added. */

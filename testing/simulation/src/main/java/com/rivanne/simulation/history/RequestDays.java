@@ -1,11 +1,14 @@
 package com.rivanne.simulation.history;
 
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The trading day on which each client order ID was first used, and the days of its results. */
 public final class RequestDays {
@@ -21,13 +24,17 @@ public final class RequestDays {
   public record DatedResult(
       Request request, Reason reason, int day, int archivableDay, long highestOpenEpoch) {}
 
+  private record ShardFirm(int shard, int firm) {}
+
   private final Map<Object, Integer> firstDayByKey = new HashMap<>();
   private final Map<Object, Integer> resultDayByKey = new HashMap<>();
+  private final Map<Request.Key, Integer> latestAttemptDayByOrder = new HashMap<>();
+  private final Map<Request.Key, Integer> acceptanceDayByKey = new HashMap<>();
+  private final Set<ShardFirm> reusingFirms = new HashSet<>();
   private final List<DatedResult> results = new ArrayList<>();
   private final Map<List<Object>, Reason> firstReasons = new HashMap<>();
   private final SentIds sentIds = new SentIds();
   private int lastArchivableDay;
-  private int highestDay;
 
   /** Returns the source of every attempt under {@code key}. Each gets a third of the keys. */
   public static DaySource selectSource(Object key) {
@@ -35,16 +42,30 @@ public final class RequestDays {
   }
 
   public int assignDay(Object key, int currentDay) {
-    highestDay = Math.max(highestDay, currentDay);
     return firstDayByKey.computeIfAbsent(key, _ -> currentDay);
   }
 
-  /** Returns whether {@code request} names an ID that may have been sent on a later day than it. */
-  public boolean mayNameLaterOrder(Request request) {
+  /** Records an attempt of {@code request} that carries {@code attemptDay}. */
+  public void addAttempt(Request request, int attemptDay) {
+    if (request.action() != Action.CANCEL) {
+      latestAttemptDayByOrder.merge(request.key(), attemptDay, Math::max);
+    }
+  }
+
+  /** Records that {@code firm} has named the day of a request, which lets it reuse IDs. */
+  public void allowIdReuse(int firm, int shard) {
+    reusingFirms.add(new ShardFirm(shard, firm));
+  }
+
+  /**
+   * Returns whether the firm may reuse IDs, and an order under the original ID of {@code request}
+   * may be of a later day than {@code attemptDay}.
+   */
+  public boolean mayNameLaterOrder(Request request, int shard, int attemptDay) {
     Request.Key original = getOriginalKey(request);
-    return firstDayByKey.containsKey(original)
-        && firstDayByKey.getOrDefault(request.key(), highestDay)
-            < (selectSource(original) == DaySource.UNKNOWN ? highestDay : findSendDay(original));
+    return reusingFirms.contains(new ShardFirm(shard, original.firm()))
+        && attemptDay < latestAttemptDayByOrder.getOrDefault(original, 0)
+        && attemptDay < acceptanceDayByKey.getOrDefault(original, Integer.MAX_VALUE);
   }
 
   public static Request.Key getOriginalKey(Request request) {
@@ -83,6 +104,9 @@ public final class RequestDays {
 
   public void addResult(Request request, Reason reason, int day, long highestOpenEpoch) {
     results.add(new DatedResult(request, reason, day, lastArchivableDay, highestOpenEpoch));
+    if (reason == Reason.NONE) {
+      acceptanceDayByKey.put(request.key(), day);
+    }
   }
 
   public List<DatedResult> getResults() {
