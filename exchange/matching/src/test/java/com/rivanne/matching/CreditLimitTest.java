@@ -29,16 +29,22 @@ import com.rivanne.protocol.SelfTradePrevention;
 import com.rivanne.protocol.TimeInForce;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** {@code expectedCounts} lists after how many counts each {@link #decideRequest} is final. */
 class CreditLimitTest {
   private static final FirmSet FIRM = FirmSet.of(1);
+  private static final long DEFAULT_CAP = 0;
   // A cap counts as at most the limit.
   private static final long FULL_CAP = CreditLimits.MAX_LIMIT;
 
   private final CreditVenue venue = new CreditVenue(3);
   private final TestShard shard = venue.getShard(0);
+  private final StringJoiner decisionCounts = new StringJoiner(" ");
 
   @Test
   void shouldAcceptUpToTheLimitOnOneShardWithoutACount() {
@@ -50,9 +56,20 @@ class CreditLimitTest {
   }
 
   @Test
-  void shouldRejectExactlyAtTheLimitOnAnotherShard() {
-    venue.setGrossLimit(1000, FULL_CAP);
-    venue.submitRequest(1, createBuy("a", 6, 100));
+  void shouldAcceptUpToTheLimitOnOneShardWithTheDefaultCap() {
+    venue.setGrossLimit(1000, DEFAULT_CAP);
+
+    assertThat(decideAll(createBuy("a", 6, 100), createSell("b", 2, 200), createBuy("c", 1, 1)))
+        .containsExactly(NONE, NONE, CREDIT_LIMIT);
+    assertThat(venue.sumExposure(1)).isEqualTo(new FirmExposure(1000, 600, 400, 1000, 0));
+    assertThat(decisionCounts).hasToString("3 3 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 3 2 3 0 3", FULL_CAP + ", 0 2 3 0 3"})
+  void shouldRejectExactlyAtTheLimitOnAnotherShard(long shardCap, String expectedCounts) {
+    venue.setGrossLimit(1000, shardCap);
+    decideRequest(1, createBuy("a", 6, 100));
     venue.runCounts(2);
 
     assertThat(decideAll(createBuy("b", 401, 1), createBuy("c", 400, 1)))
@@ -61,6 +78,7 @@ class CreditLimitTest {
     venue.runCounts(2);
     assertThat(decideAll(createBuy("b", 401, 1), createBuy("d", 600, 1)))
         .containsExactly(CREDIT_LIMIT, NONE);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
   @Test
@@ -100,8 +118,9 @@ class CreditLimitTest {
     shards.forEach(index -> venue.submitRequest(index, createBuy("a", 400, 1)));
     venue.runCounts(2);
 
-    assertThat(shards.stream().map(index -> venue.submitUntilFinal(index, createBuy("a", 400, 1))))
+    assertThat(shards.stream().map(index -> decideRequest(index, createBuy("a", 400, 1))))
         .containsExactly(NONE, NONE, CREDIT_LIMIT);
+    assertThat(decisionCounts).hasToString("0 0 2");
   }
 
   @Test
@@ -224,37 +243,42 @@ class CreditLimitTest {
     }
   }
 
-  @Test
-  void shouldOffsetPurchasesBySalesOnAnotherShardButNotByOpenSells() {
-    venue.setLimits(FIRM, UNCHANGED, 1000, FULL_CAP);
-    venue.submitRequest(1, createSell("s", 9, 100));
-    venue.submitRequest(1, createBuy("other", 4, 100).setFirm(2));
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 3 0 2 3", FULL_CAP + ", 0 0 2 3"})
+  void shouldOffsetPurchasesBySalesOnAnotherShardButNotByOpenSells(long shardCap, String expectedCounts) {
+    venue.setLimits(FIRM, UNCHANGED, 1000, shardCap);
+    decideRequest(1, createSell("s", 9, 100));
+    decideRequest(1, createBuy("other", 4, 100).setFirm(2));
     venue.runCounts(2);
 
-    assertThat(venue.submitUntilFinal(0, createBuy("a", 1401, 1))).isEqualTo(CREDIT_LIMIT);
-    assertThat(venue.submitUntilFinal(0, createBuy("b", 1400, 1))).isEqualTo(NONE);
+    assertThat(decideRequest(0, createBuy("a", 1401, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(decideRequest(0, createBuy("b", 1400, 1))).isEqualTo(NONE);
     assertThat(venue.sumExposure(1)).isEqualTo(new FirmExposure(2300, 1000, 900, 0, 1000));
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldCountWhatAFirmTradedAndHoldsBeforeItsLimitIsSet() {
-    submitAll(createSell("o", 3, 100).setFirm(2), createBuy("a", 8, 100), createSell("b", 1, 200));
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 0 0 0 2", FULL_CAP + ", 0 0 0 2"})
+  void shouldCountWhatAFirmTradedAndHoldsBeforeItsLimitIsSet(long shardCap, String expectedCounts) {
+    decideAll(createSell("o", 3, 100).setFirm(2), createBuy("a", 8, 100), createSell("b", 1, 200));
     shard.restartFromSnapshot();
 
-    venue.setGrossLimit(1100, FULL_CAP);
+    venue.setGrossLimit(1100, shardCap);
 
     assertThat(venue.getCounter().describeFirm(1))
         .isEqualTo(new FirmExposure(1000, 800, -100, 1100, 0));
-    assertThat(venue.submitUntilFinal(1, createBuy("c", 101, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(decideRequest(1, createBuy("c", 101, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldLetAFirmOverALoweredLimitOnlyReduce() {
-    venue.setGrossLimit(1000, FULL_CAP);
-    submitAll(createBuy("a", 9, 100));
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 3 2 0 0 0 0 0 0 2", FULL_CAP + ", 0 2 0 0 0 0 0 0 2"})
+  void shouldLetAFirmOverALoweredLimitOnlyReduce(long shardCap, String expectedCounts) {
+    venue.setGrossLimit(1000, shardCap);
+    decideAll(createBuy("a", 9, 100));
     venue.setGrossLimit(300, UNCHANGED);
 
-    assertThat(venue.submitUntilFinal(1, createBuy("b", 1, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(decideRequest(1, createBuy("b", 1, 1))).isEqualTo(CREDIT_LIMIT);
     assertThat(
             decideAll(
                 createReplace("a", createBuy("up", 9, 101)),
@@ -265,61 +289,71 @@ class CreditLimitTest {
                 createMassCancel("all"),
                 createBuy("again", 210, 1)))
         .containsExactly(CREDIT_LIMIT, NONE, NONE, NONE, CREDIT_LIMIT, NONE, NONE);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldAcceptAnythingOnceTheLimitIsLifted() {
-    venue.setLimits(FirmSet.of(1, 2), 100, UNCHANGED, FULL_CAP);
-    submitAll(createBuy("a", 100, 1));
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 3 0", FULL_CAP + ", 0 0"})
+  void shouldAcceptAnythingOnceTheLimitIsLifted(long shardCap, String expectedCounts) {
+    venue.setLimits(FirmSet.of(1, 2), 100, UNCHANGED, shardCap);
+    decideAll(createBuy("a", 100, 1));
 
     venue.storeLimits(FIRM, 0, UNCHANGED, UNCHANGED);
 
-    assertThat(submitAll(createBuy("b", 1000, 1))).containsExactly(NONE);
+    assertThat(decideAll(createBuy("b", 1000, 1))).containsExactly(NONE);
     assertThat(venue.sumExposure(1)).isEqualTo(FirmExposure.UNLIMITED);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldKeepTheTradedValuesWhileTheLimitIsLifted() {
-    venue.setGrossLimit(1000, FULL_CAP);
-    submitAll(createBuy("a", 3, 100), createSell("o", 2, 100).setFirm(2), createSell("b", 4, 150));
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 2 0 3 0 0", FULL_CAP + ", 0 0 0 0 0"})
+  void shouldKeepTheTradedValuesWhileTheLimitIsLifted(long shardCap, String expectedCounts) {
+    venue.setGrossLimit(1000, shardCap);
+    decideAll(createBuy("a", 3, 100), createSell("o", 2, 100).setFirm(2), createSell("b", 4, 150));
     venue.storeLimits(FIRM, 0, UNCHANGED, UNCHANGED);
-    submitAll(createBuy("p", 1, 150).setFirm(2), createCancel("x", "a"));
+    decideAll(createBuy("p", 1, 150).setFirm(2), createCancel("x", "a"));
 
-    venue.setGrossLimit(2000, FULL_CAP);
+    venue.setGrossLimit(2000, shardCap);
 
     assertThat(venue.getCounter().describeFirm(1))
         .isEqualTo(new FirmExposure(800, 50, 400, 2000, 0));
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldValueMarketOrdersAndCrossingSellsAtTheirHighestFillPrice() {
-    venue.setGrossLimit(1000, FULL_CAP);
-    submitAll(
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 0 0 0 0 0 2", FULL_CAP + ", 0 0 0 0 0 0"})
+  void shouldValueMarketOrdersAndCrossingSellsAtTheirHighestFillPrice(long shardCap, String expectedCounts) {
+    venue.setGrossLimit(1000, shardCap);
+    decideAll(
         createSell("o1", 5, 100).setFirm(2),
         createSell("o2", 50, 200).setFirm(2),
         createBuy("o3", 50, 90).setFirm(2));
 
-    assertThat(submitAll(createMarketBuy("a", 6), createSell("b", 12, 1), createMarketBuy("c", 5)))
+    assertThat(decideAll(createMarketBuy("a", 6), createSell("b", 12, 1), createMarketBuy("c", 5)))
         .containsExactly(CREDIT_LIMIT, CREDIT_LIMIT, NONE);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldValueAMarketBuyBeyondTheOwnOffersThatItCancels() {
-    venue.setLimits(FIRM, UNCHANGED, 1000, FULL_CAP);
-    submitAll(createSell("own", 5, 100), createSell("o", 50, 300).setFirm(2));
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 2 0 3", FULL_CAP + ", 0 0 3"})
+  void shouldValueAMarketBuyBeyondTheOwnOffersThatItCancels(long shardCap, String expectedCounts) {
+    venue.setLimits(FIRM, UNCHANGED, 1000, shardCap);
+    decideAll(createSell("own", 5, 100), createSell("o", 50, 300).setFirm(2));
     OrderRequest buy =
         createMarketBuy("a", 5).setSelfTradePrevention(SelfTradePrevention.CANCEL_RESTING);
 
-    assertThat(venue.submitUntilFinal(0, buy)).isEqualTo(CREDIT_LIMIT);
+    assertThat(decideRequest(0, buy)).isEqualTo(CREDIT_LIMIT);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldValueAuctionOrdersAtTheReferencePriceUntilTheUncross() {
-    venue.setGrossLimit(1000, FULL_CAP);
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 0 3 3 0", FULL_CAP + ", 0 0 0 0"})
+  void shouldValueAuctionOrdersAtTheReferencePriceUntilTheUncross(long shardCap, String expectedCounts) {
+    venue.setGrossLimit(1000, shardCap);
     shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
 
     assertThat(
-            submitAll(
+            decideAll(
                 createSell("low", 11, 1),
                 createSell("s", 8, 50),
                 createMarketBuy("m", 2).setTimeInForce(TimeInForce.DAY),
@@ -331,15 +365,18 @@ class CreditLimitTest {
 
     // It has bought 2 and sold 5 at 50, and still offers 3.
     assertThat(venue.sumExposure(1)).isEqualTo(new FirmExposure(500, -150, 300, 1000, 0));
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldRejectAMarketOrderInAnAuctionWithoutAReferencePrice() {
-    venue.setGrossLimit(1000, FULL_CAP);
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 0", FULL_CAP + ", 0"})
+  void shouldRejectAMarketOrderInAnAuctionWithoutAReferencePrice(long shardCap, String expectedCounts) {
+    venue.setGrossLimit(1000, shardCap);
     shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, Prices.NONE));
 
-    assertThat(submitAll(createMarketBuy("m", 2).setTimeInForce(TimeInForce.DAY)))
+    assertThat(decideAll(createMarketBuy("m", 2).setTimeInForce(TimeInForce.DAY)))
         .containsExactly(Reason.NO_REFERENCE_PRICE);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
   @Test
@@ -359,34 +396,62 @@ class CreditLimitTest {
     assertThat(venue.submitUntilFinal(1, createSell("t", 10, 100))).isEqualTo(NONE);
   }
 
-  @Test
-  void shouldLimitAFirmThatIsAddedLater() {
-    venue.setLimits(ClusterConfig.ALL_FIRMS, 100, UNCHANGED, FULL_CAP);
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 0", FULL_CAP + ", 0"})
+  void shouldLimitAFirmThatIsAddedLater(long shardCap, String expectedCounts) {
+    venue.setLimits(ClusterConfig.ALL_FIRMS, 100, UNCHANGED, shardCap);
 
     shard.applyCommand(new ExtendListing(new Listing(TestShard.FIRM_COUNT + 1, List.of()), true));
 
-    assertThat(submitAll(createBuy("a", 101, 1).setFirm(TestShard.FIRM_COUNT + 1)))
+    assertThat(decideAll(createBuy("a", 101, 1).setFirm(TestShard.FIRM_COUNT + 1)))
         .containsExactly(CREDIT_LIMIT);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
-  @Test
-  void shouldBlockAFirmWhoseEarlierPurchasesExceedALong() {
-    long price = Limits.MAX_NOTIONAL / Limits.MAX_QUANTITY;
-    for (int index = 0; index < 1000; index++) {
-      submitAll(
-          createSell("s" + index, Limits.MAX_QUANTITY, price).setFirm(2),
-          createBuy("b" + index, Limits.MAX_QUANTITY, price));
-    }
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 3 3", FULL_CAP + ", 3 0"})
+  void shouldNetEarlierSelfTradesWhoseSumsExceedALong(long shardCap, String expectedCounts) {
+    tradeBeyondLongRange(1);
 
-    venue.setLimits(FIRM, UNCHANGED, 1000, FULL_CAP);
+    venue.setLimits(FIRM, UNCHANGED, 1000, shardCap);
+
+    assertThat(venue.getCounter().describeFirm(1).getNet()).isZero();
+    assertThat(decideAll(createBuy("a", 1001, 1), createBuy("b", 1000, 1)))
+        .containsExactly(CREDIT_LIMIT, NONE);
+    assertThat(decisionCounts).hasToString(expectedCounts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({DEFAULT_CAP + ", 0 2", FULL_CAP + ", 0 2"})
+  void shouldBlockAFirmWhoseEarlierPurchasesExceedALong(long shardCap, String expectedCounts) {
+    tradeBeyondLongRange(2);
+
+    venue.setLimits(FIRM, UNCHANGED, 1000, shardCap);
 
     assertThat(venue.getCounter().describeFirm(1).getNet()).isEqualTo(FirmExposure.SATURATED);
-    assertThat(submitAll(createBuy("a", 1, 1))).containsExactly(CREDIT_LIMIT);
-    assertThat(venue.submitUntilFinal(1, createBuy("a", 1, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(decideAll(createBuy("a", 1, 1))).containsExactly(CREDIT_LIMIT);
+    assertThat(decideRequest(1, createBuy("a", 1, 1))).isEqualTo(CREDIT_LIMIT);
+    assertThat(decisionCounts).hasToString(expectedCounts);
   }
 
   private List<Reason> decideAll(OrderRequest... requests) {
-    return Arrays.stream(requests).map(request -> venue.submitUntilFinal(0, request)).toList();
+    return Arrays.stream(requests).map(request -> decideRequest(0, request)).toList();
+  }
+
+  private Reason decideRequest(int shardIndex, OrderRequest request) {
+    long firstCountId = venue.getCounter().getCount().id();
+    Reason reason = venue.submitUntilFinal(shardIndex, request);
+    decisionCounts.add(Long.toString(venue.getCounter().getCount().id() - firstCountId));
+    return reason;
+  }
+
+  private void tradeBeyondLongRange(int sellingFirm) {
+    long price = Limits.MAX_NOTIONAL / Limits.MAX_QUANTITY;
+    for (int index = 0; index < 1000; index++) {
+      submitAll(
+          createSell("s" + index, Limits.MAX_QUANTITY, price).setFirm(sellingFirm),
+          createBuy("b" + index, Limits.MAX_QUANTITY, price));
+    }
   }
 
   private List<Reason> submitAll(OrderRequest... requests) {

@@ -328,6 +328,21 @@ class TradeBusterTest {
   }
 
   @Test
+  void shouldReleaseTheCreditOfABustedFillThatWasMadeUnderALimit() {
+    var venue = new CreditVenue(1);
+    shard = venue.getShard(0);
+    venue.setGrossLimit(1000, 0);
+    venue.submitRequest(0, createSell("s", 7, 100).setFirm(2));
+    assertThat(venue.submitUntilFinal(0, createBuy("b", 10, 100))).isEqualTo(Reason.NONE);
+
+    bustFill(1);
+
+    assertThat(venue.sumExposure(1)).isEqualTo(new FirmExposure(300, 300, 0, 1000, 0));
+    assertThat(venue.submitUntilFinal(0, createBuy("c", 701, 1))).isEqualTo(Reason.CREDIT_LIMIT);
+    assertThat(venue.submitUntilFinal(0, createBuy("d", 700, 1))).isEqualTo(Reason.NONE);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A bust is not checked against the credit limits",
       withExceptions = AssertionError.class)
