@@ -42,7 +42,10 @@ class FixDelayedOriginalTest extends FixScenario {
 
     assertMessages(observer.received, "150=0", "150=C");
     assertThat(listRefusals()).containsExactly(UNKNOWN);
-    // This one follows the Heartbeat that confirms the day, and has other terms.
+    // These follow the Heartbeat that confirms the day. Equal terms may still be a retry.
+    buyer.sendMessage(ORDER);
+    runFor(10);
+    assertThat(listRefusals()).containsExactly(UNKNOWN, UNKNOWN);
     buyer.sendMessage(ORDER.replace("38=10", "38=20"));
     runFor(10);
     assertMessages(observer.received, "150=0", "150=C", "150=0");

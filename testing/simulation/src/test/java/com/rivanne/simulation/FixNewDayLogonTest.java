@@ -204,20 +204,24 @@ class FixNewDayLogonTest extends FixScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldExecuteStoredRequestsBehindGapFill(boolean gapFillHasPossDup) throws IOException {
-    createGapBeforeLogon();
-    buyer.gapFillHasPossDup = gapFillHasPossDup;
-    buyer.setConnecting(true);
-    waitUntil(buyer.session::isLogonSent);
-
-    buyer.sendMessage(ORDER + "b");
-    buyer.session.setNextSenderMsgSeqNum(buyer.session.getExpectedSenderNum() + 1);
     // Other terms, because another session has used these IDs.
-    buyer.sendMessage(MASS_CANCEL + "|54=1");
-    buyer.sendMessage(ORDER.replace("38=1", "38=2") + "a");
-    runFor(3);
+    sendBehindGapFill(
+        gapFillHasPossDup, MASS_CANCEL + "|54=1", ORDER.replace("38=1", "38=2") + "a");
 
     assertThat(countMessages("35=r|533=1|58=")).isOne();
     assertThat(countMessages("11=a|150=0")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldRefuseOtherSessionsRequestsWithEqualTermsBehindGapFill(boolean gapFillHasPossDup)
+      throws IOException {
+    sendBehindGapFill(gapFillHasPossDup, MASS_CANCEL, ORDER + "a");
+
+    assertThat(countMessages("35=j|379=m|58=unknown: trading_day_required")).isOne();
+    assertThat(countMessages("35=j|379=a|58=unknown: trading_day_required")).isOne();
+    assertThat(countMessages("11=b|150=4")).isZero();
+    assertThat(countMessages("11=a|150=0")).isZero();
   }
 
   @Test
@@ -345,6 +349,20 @@ class FixNewDayLogonTest extends FixScenario {
 
     assertThat(countMessages("11=a|150=0")).isZero();
     assertThat(countMessages("11=a|150=I|39=C")).isOne();
+  }
+
+  private void sendBehindGapFill(boolean gapFillHasPossDup, String massCancel, String order)
+      throws IOException {
+    createGapBeforeLogon();
+    buyer.gapFillHasPossDup = gapFillHasPossDup;
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLogonSent);
+
+    buyer.sendMessage(ORDER + "b");
+    buyer.session.setNextSenderMsgSeqNum(buyer.session.getExpectedSenderNum() + 1);
+    buyer.sendMessage(massCancel);
+    buyer.sendMessage(order);
+    runFor(3);
   }
 
   private void sendBurst(int orderCount) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class FixVenueClockTest extends FixScenario {
   private static final String ORDER = "35=D|11=a0|55=SIM0|54=1|40=2|44=10|38=10";
   private static final String MASS_CANCEL = "35=q|11=m|530=7";
+  private static final String UNKNOWN = "35=j|58=unknown: trading_day_required";
 
   private String firstOrder;
   private String firstMassCancel;
@@ -128,6 +129,8 @@ class FixVenueClockTest extends FixScenario {
     SimulatedInitiator initiator = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
     assertAnswers(initiator, firstOrder, "150=I|39=C");
     assertAnswers(initiator, firstMassCancel, "35=r|58=trading_day 1");
+    assertAnswers(initiator, MASS_CANCEL, UNKNOWN);
+    assertAnswers(initiator, ORDER, UNKNOWN);
     assertAnswers(initiator, MASS_CANCEL + "|54=1", "35=r|58=");
     assertAnswers(initiator, ORDER + "|18=6", "150=0");
   }
