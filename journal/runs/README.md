@@ -8,6 +8,7 @@
 - [The burst after the first speed work of 0.4.0](burst-of-0.4.0-first-steps.md)
 - [The check of the new rules for repeats, rejections and grace periods](check-of-the-new-order-rules.md)
 - [The changed checks since 0.3.0](changed-checks-since-0.3.0.md)
+- [The changed checks since 0.4.0](changed-checks-since-0.4.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [Faults on eleven machines](faults-on-machines.md)
 - [What the features cost in a burst](feature-costs.md)

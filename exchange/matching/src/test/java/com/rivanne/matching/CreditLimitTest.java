@@ -245,7 +245,8 @@ class CreditLimitTest {
 
   @ParameterizedTest
   @CsvSource({DEFAULT_CAP + ", 3 0 2 3", FULL_CAP + ", 0 0 2 3"})
-  void shouldOffsetPurchasesBySalesOnAnotherShardButNotByOpenSells(long shardCap, String expectedCounts) {
+  void shouldOffsetPurchasesBySalesOnAnotherShardButNotByOpenSells(
+      long shardCap, String expectedCounts) {
     venue.setLimits(FIRM, UNCHANGED, 1000, shardCap);
     decideRequest(1, createSell("s", 9, 100));
     decideRequest(1, createBuy("other", 4, 100).setFirm(2));
@@ -322,7 +323,8 @@ class CreditLimitTest {
 
   @ParameterizedTest
   @CsvSource({DEFAULT_CAP + ", 0 0 0 0 0 2", FULL_CAP + ", 0 0 0 0 0 0"})
-  void shouldValueMarketOrdersAndCrossingSellsAtTheirHighestFillPrice(long shardCap, String expectedCounts) {
+  void shouldValueMarketOrdersAndCrossingSellsAtTheirHighestFillPrice(
+      long shardCap, String expectedCounts) {
     venue.setGrossLimit(1000, shardCap);
     decideAll(
         createSell("o1", 5, 100).setFirm(2),
@@ -348,7 +350,8 @@ class CreditLimitTest {
 
   @ParameterizedTest
   @CsvSource({DEFAULT_CAP + ", 0 3 3 0", FULL_CAP + ", 0 0 0 0"})
-  void shouldValueAuctionOrdersAtTheReferencePriceUntilTheUncross(long shardCap, String expectedCounts) {
+  void shouldValueAuctionOrdersAtTheReferencePriceUntilTheUncross(
+      long shardCap, String expectedCounts) {
     venue.setGrossLimit(1000, shardCap);
     shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
 
@@ -370,7 +373,8 @@ class CreditLimitTest {
 
   @ParameterizedTest
   @CsvSource({DEFAULT_CAP + ", 0", FULL_CAP + ", 0"})
-  void shouldRejectAMarketOrderInAnAuctionWithoutAReferencePrice(long shardCap, String expectedCounts) {
+  void shouldRejectAMarketOrderInAnAuctionWithoutAReferencePrice(
+      long shardCap, String expectedCounts) {
     venue.setGrossLimit(1000, shardCap);
     shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, Prices.NONE));
 
