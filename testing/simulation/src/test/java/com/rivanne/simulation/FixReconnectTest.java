@@ -58,6 +58,21 @@ class FixReconnectTest extends FixScenario {
   }
 
   @Test
+  @ExpectedToFail("An invalid Logon is not remembered; see journal/bugs/fix/refused-reset.md")
+  void shouldAcceptLogonAfterResetThatWasInvalid() {
+    resetAfterOrders();
+    buyer.limits = new SharedLimits(4 << 20);
+    buyer.logonFields.put(7003, "INVALID");
+    buyer.setConnecting(true);
+    waitUntil(() -> !buyer.logoutTexts.isEmpty());
+    buyer.logonFields.remove(7003);
+
+    runFor(3);
+
+    assertThat(buyer.session.isLoggedOn()).as("Logouts: %s", buyer.logoutTexts).isTrue();
+  }
+
+  @Test
   @ExpectedToFail("No gateway has seen the reset; see journal/bugs/fix/refused-reset.md")
   void shouldAcceptLogonAfterResetThatReachedNoGateway() throws Exception {
     resetAfterOrders();

@@ -66,6 +66,19 @@ class FixShardOutageTest extends FixScenario {
 
   @Test
   void shouldFenceEarlierConnectionOnShardThatWasDownAtTheTakeover() {
+    assertEarlierConnectionIsFenced(/* reconnectsFirst= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Only a connection repeats the fence; see journal/bugs/fix/fence-of-a-silent-shard.md",
+      withExceptions = AssertionError.class)
+  void shouldFenceEarlierConnectionAfterTheLaterOneHasEnded() {
+    assertEarlierConnectionIsFenced(/* reconnectsFirst= */ false);
+  }
+
+  private void assertEarlierConnectionIsFenced(boolean reconnectsFirst) {
     String order = "35=D|11=late|54=1|40=2|44=10|38=10|55=SIM" + (1 - STATE_SHARD);
     List<SimulatedNode> gateways = cluster.getNodes(Role.GATEWAY);
     var first = new ScriptedInitiator(run, "ENGINE", 1);
@@ -83,10 +96,15 @@ class FixShardOutageTest extends FixScenario {
         .filter(node -> !node.isRunning())
         .forEach(SimulatedNode::restartProcess);
     runFor(5);
-    assertMessages(second.logOn(gateways.getLast()), "35=A");
+    if (reconnectsFirst) {
+      assertMessages(second.logOn(gateways.getLast()), "35=A");
+    }
 
     gateways.getFirst().getHost().resumeProcess();
     runFor(10);
+    if (!reconnectsFirst) {
+      assertMessages(second.logOn(gateways.getLast()), "35=A");
+    }
 
     assertMessages(
         second.exchangeMessage("35=H|11=late|54=1|55=SIM" + (1 - STATE_SHARD)), "58=unknown_order");
