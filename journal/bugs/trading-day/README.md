@@ -38,3 +38,4 @@
 - [A shard that lacked the closing step traded past the close](trading-after-an-outage.md)
 - [Refusals for an archived day were called rejections](undecidable-requests.md)
 - [A final rejection became `unknown` after an archiving](unrecordable-rejections.md)
+- [An upgrade after `close` skipped the day close](upgrade-after-an-early-day-close.md)

@@ -1,5 +1,6 @@
 package com.rivanne.cluster.schedule;
 
+import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.control.ScheduleAction;
 import com.rivanne.cluster.day.TradingCalendar;
@@ -121,12 +122,36 @@ public record ScheduleState(ScheduleChange choice, @Nullable ScheduleProgress pr
         action = selectClosingAction(schedule, time);
         sessionDate = progress == null ? null : progress.sessionDate();
         // A session ends in the day in which it last ran, even if that has been closed since.
-        day = progress == null ? day : progress.day();
+        day = progress == null ? day : findLastDay(schedule, progress, action, calendar);
       }
     }
     // The time keeps the number above those that a restore has made the ledger forget.
     var step = new RunScheduleStep(Math.max(getStepNumber() + 1, timeMs), action, randomEpochs);
     return new ScheduleProgress(step, timeMs, sessionDate, day);
+  }
+
+  /**
+   * Skips the days that were closed before the session's close. No step has noted those if the
+   * ledger stopped soon afterwards, or ran release 0.4.0.
+   */
+  private static int findLastDay(
+      TradingSchedule schedule,
+      ScheduleProgress progress,
+      ScheduleAction action,
+      TradingCalendar calendar) {
+    LocalDate sessionDate = progress.sessionDate();
+    int day = progress.day();
+    if (action != ScheduleAction.CLOSE || isClosed(progress) || sessionDate == null) {
+      return day;
+    }
+    for (; day < calendar.getOpenDay(); day++) {
+      long closeTimeMs = calendar.getClosedDay(day).requestTimeMs();
+      if (closeTimeMs == ClosedDay.UNKNOWN_TIME_MS
+          || schedule.hasSessionClosed(sessionDate, Instant.ofEpochMilli(closeTimeMs))) {
+        break;
+      }
+    }
+    return day;
   }
 
   private ScheduleAction selectClosingAction(TradingSchedule schedule, Instant time) {

@@ -143,6 +143,18 @@ class ScheduleStateTest {
     assertThat(runAt("2027-03-08T22:00")).containsExactly("CLOSE");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2027-03-08T16:00, true", "2027-03-08T21:10, false"})
+  void shouldCloseTheNextDayOnlyIfTheUnnoticedDayClosePrecededTheSessionsClose(
+      String dayCloseTime, boolean closesNextDay) {
+    setSchedule(REGULAR, "2027-03-08T15:00");
+    runAt("2027-03-08T15:00");
+    closedDays.add(new ClosedDay(1, 0, EpochHash.INITIAL, parseTimeMs(dayCloseTime)));
+
+    assertThat(runAt("2027-03-08T22:00"))
+        .isEqualTo(closesNextDay ? List.of("CLOSE", "day 2") : List.of("CLOSE"));
+  }
+
   @Test
   void shouldContinueASessionInTheNextDayAfterAnEarlierDayClose() {
     setSchedule(REGULAR, "2027-03-08T15:00");
