@@ -12,7 +12,7 @@ Files that only gained tests are omitted. Nobody has reviewed the restorations i
 | `TradeBusterTest` | Sets the limit after the fill, because a new limit has no headroom before a count | No longer busted a fill made under a limit | A new case does, and then uses exactly the released credit |
 | `scripts/mutants.toml` | Credit mutants and two others follow rewritten code. Two were removed. | Nothing mutated `isExact` or `maxError` | `credit-decided-on-inexact-sums` and `credit-inexact-first-total`; `shouldPublishAnExactFirstTotal` catches both. `day-closes-before-uncross` matched no code; repaired, and caught. The others match their code, and were not run. |
 | `FixDayOpenTest`, `FixDelayedOriginalTest`, `FixLateOpenTest`, `FixNewDayLogonTest`, `FixVenueClockTest` | Another session's new request has other terms, because with equal ones it may be a retry | None asserted what the old input gets | Each asserts `unknown: trading_day_required` for it |
-| `SyncRecordSegmentsTest` | Replaces `SyncRecordFilesTest`, because the record is no file | Lacked the check of the mode | In `27044d17` |
+| `SyncRecordSegmentsTest` | Replaces `SyncRecordFilesTest`, because the record is no file | Lacked the check of the mode | The check of the mode |
 | `StoredBackupTest` | This release is 0.5.0, and a backup of 0.4.0 needs an upgrade step for the cap | The branch for a backup of this release does not run | No: it runs once a backup of 0.5.0 is stored |
 | `RetryModelTest` (new, and cited by the guarantees) | Models retries across closes | Has wide exemptions | No |
 

@@ -205,6 +205,18 @@ class TransactTimeTest {
   }
 
   @Test
+  @ExpectedToFail("That order has no transact time; see journal/bugs/fix/open-retry-cases.md")
+  void lostCancelOfAFastClockDoesNotHitALaterOrderOfAnotherInterface() {
+    shardTimeUs = HOUR_US;
+    closeDay();
+    submitTimed(createOrder("1"), 2 * HOUR_US);
+    closeDay();
+    assertAccepted(submitRequest(createOrder("1").setQuantity(7), DaySource.CALLER, 3));
+
+    assertThat(submitTimed(createCancel("2", "1"), 2 * HOUR_US + 1)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
   void cancelThatIsOlderThanTheOrderNeedsItsOrderId() {
     submitTimed(createOrder("1"), 100);
     closeDay();

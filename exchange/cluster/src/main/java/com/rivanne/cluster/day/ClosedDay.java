@@ -9,8 +9,8 @@ import com.rivanne.codec.ByteWriter;
  *
  * @param day counts from 1
  * @param hash the ledger's hash through {@code closeEpoch}
- * @param requestTimeMs the operator's Unix time when it asked for the close;
- *     {@link #UNKNOWN_TIME_MS} if a recovery of the ledger has lost it
+ * @param requestTimeMs the operator's Unix time when it asked for the close; {@link
+ *     #UNKNOWN_TIME_MS} if a recovery of the ledger has lost it
  */
 public record ClosedDay(int day, long closeEpoch, EpochHash hash, long requestTimeMs) {
   /** The state of the ledger before the first day. */

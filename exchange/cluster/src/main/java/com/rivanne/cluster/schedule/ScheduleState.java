@@ -1,8 +1,8 @@
 package com.rivanne.cluster.schedule;
 
-import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.control.AuctionCommand.RunScheduleStep;
 import com.rivanne.cluster.control.ScheduleAction;
+import com.rivanne.cluster.day.ClosedDay;
 import com.rivanne.cluster.day.TradingCalendar;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
