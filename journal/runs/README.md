@@ -12,6 +12,7 @@
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [Faults on eleven machines](faults-on-machines.md)
 - [What the features cost in a burst](feature-costs.md)
+- [The heap estimate over an hour](heap-soak-of-0.5.0.md)
 - [The check of the rewritten order path](order-path-check.md)
 - [The release check of 0.3.0](release-check.md)
 - [The release check of 0.4.0](release-check-0.4.0.md)
