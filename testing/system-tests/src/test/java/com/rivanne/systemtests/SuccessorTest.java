@@ -81,6 +81,11 @@ class SuccessorTest extends UpFixture {
   void shouldStopOneOfTwoProcessesThatBothPassedTheCheckAtTheirStart() throws Exception {
     ClusterDirectory old = copySuccessorDirectory();
     var current = new ClusterDirectory(commands.clusterDirectory());
+    // Until the successor has read its disk, the copy's is current, and resumes its announced boot.
+    Polling.waitForValue(
+        "the successor has found a leader",
+        () -> contentOf(current.getLogFile(NODE_NAME).toFile()),
+        log -> log.lastIndexOf("leader_changed") > log.lastIndexOf("node_started"));
     new NodeProcesses(current).stopNodes(List.of(NODE_NAME));
     waitForPeerEvent(current, "peer_lost");
     Process successor;
