@@ -1,7 +1,7 @@
 # Bugs: FIX sessions and order entry
 
 - [Silent connections could fill the FIX port](anonymous-fix-connections.md)
-- [A replaced connection's orders execute on a shard that was down at the takeover](fence-of-a-silent-shard.md)
+- [A replaced connection's orders executed on a shard that was down at the takeover](fence-of-a-silent-shard.md)
 - [An executed FIX replace that was answered as `unavailable`](fix-accepted-request-refused.md)
 - [FIX answers that misstated an order](fix-answers-behind-requests.md)
 - [A FIX refusal in place of a stored rejection](fix-busy-after-stored-rejection.md)

@@ -1,9 +1,25 @@
-# A replaced connection's orders execute on a shard that was down at the takeover
-
-**Open.**
+# A replaced connection's orders executed on a shard that was down at the takeover
 
 - **Found by** an independent test of FIX (a model), on real processes.
 - **Symptom.** A gateway was paused with 12 orders in its socket, and two shards had no majority. The engine logged on at another gateway, and logged out. The shards returned, then the first gateway, and it executed 6 orders.
-- **Cause.** A Logon is answered after 0.5 s without a silent shard's fence, and only a connection of that session repeats it.
-- **Options, not built.** A Logon that waits for every shard breaks the isolation of a shard's outage. The gateway could keep repeating the fence after the connection's end, which covers all but that gateway's own failure.
-- **Test.** `FixShardOutageTest.shouldFenceEarlierConnectionAfterTheLaterOneHasEnded`, expected to fail.
+- **Cause.** A Logon is answered after 0.5 s without a silent shard's fence, and only a connection of that session repeated it. That repeat also raced with the old gateway.
+
+**Fix.** A closure belongs to the cluster, and not to a connection. Every gateway loop and matching loop remembers the latest 4,096, forwards a new one on all its links, and sends all first on a new link (`ClosedStreams`).
+A leader logs those that its shard lacks before its next entry of requests (`ClosureProposer`). So the returning shard learns the closure from any gateway, including the one that holds the orders, and that gateway learns it from any matching node.
+
+A Logon therefore no longer waits for the silent shard once the session's list has 64 streams. It drops the oldest.
+
+| Other option | Why not |
+|---|---|
+| The new gateway repeats the closure after the connection's end | It can fail, and races with the old gateway |
+| The shard that stores the session delivers it | Durable, but it races too. The orders that a closure must stop are in memory, so memory suffices for it. |
+| A Logon waits for every shard | One shard's outage would keep a firm from all others |
+| A new leader asks the other shards before it admits requests | Delays every failover of the binary protocol |
+
+**What no design can fence.** Let the old gateway and a shard's majority be cut off from all that know of the takeover. To them, this equals an outage of the shard that stores the session, during which the session must keep trading.
+To the others, it equals an outage of that shard, during which a Logon must succeed. One of these two promises would have to go. Likewise, a request that the leader has logged before it heard of the closure commits with its log.
+In both cases the session gets the reports, and its own requests and queries on that shard follow the fence.
+
+**Tests.** `FixShardOutageTest.shouldFenceEarlierConnectionAfterTheLaterOneHasEnded`, `shouldFenceEarlierConnectionInAnyOrderOfReturns` (which also kills the new gateway), `shouldLogOnAfterAnyNumberOfTakeoversDuringAnOutage`, and `ClosedStreamsTest`.
+
+**Cost.** About 10 bytes in each direction of each link for a takeover, up to 50 KiB for a new link, and up to 4,096 lookups for a new leader. A shard may log a closure twice. The order path checks one list for each log entry. None of it was measured.

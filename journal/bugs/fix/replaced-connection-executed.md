@@ -17,4 +17,4 @@ stream would keep a firm from 63 shards during the outage of one.
 **Tests.** `FixTakeoverTest`, and `FixShardOutageTest.shouldFenceEarlierConnectionOnShardThatWasDownAtTheTakeover`.
 
 **Cost.** One log entry on each shard after a failure or a takeover, and up to 0.5 s for that Logon while a shard is silent. The list holds 64 streams; a
-further Logon waits for the shard that is down. A shard remembers 131,072 streams, and forgets a closed one like any idle one.
+further Logon waited for the shard that was down, until [closures were forwarded](fence-of-a-silent-shard.md). A shard remembers 131,072 streams, and forgets a closed one like any idle one.

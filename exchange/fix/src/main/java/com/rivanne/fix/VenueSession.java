@@ -385,7 +385,8 @@ final class VenueSession implements StateStore.Listener {
                 getRelay().getRelayedSequences(),
                 options.reportStart() == SessionOptions.ReportStart.OLDEST);
       }
-      fence.prepareTakeover(() -> saveInitialState(resumes));
+      fence.prepareTakeover();
+      saveInitialState(resumes);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.ClosureNotice;
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.LeadershipNotice;
@@ -119,6 +120,7 @@ final class FakeMatchingNode {
       switch (type) {
         case PING -> Ping.sendAnswer(connection, saturatedShard);
         case PRESENCE -> PresenceUpdate.readFrom(frame);
+        case CLOSURES -> ClosureNotice.readFrom(frame);
         case BATCH -> applyBatch(new RequestBatch().readFrom(frame), frame);
         case PAGE_REQUEST -> sendPage(PageRequest.readFrom(frame));
         case FEED_UPDATE -> {

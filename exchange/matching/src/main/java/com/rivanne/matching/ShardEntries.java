@@ -192,10 +192,10 @@ public final class ShardEntries {
     return entry.toByteArray();
   }
 
-  /** Encodes the entry after which no request of the stream executes. Needs cluster version 6. */
-  public static byte[] encodeCloseStream(long streamId) {
+  /** Encodes the entry after which no request of the streams executes. Needs cluster version 6. */
+  public static byte[] encodeCloseStreams(List<Long> streamIds) {
     ByteWriter entry = beginEntry(Type.CLOSE_STREAM, 0);
-    entry.writeLong(streamId);
+    ListCodec.writeList(entry, streamIds, (streamId, writer) -> writer.writeLong(streamId));
     return entry.toByteArray();
   }
 

@@ -248,7 +248,7 @@ public final class ShardState {
       }
       case SKIP_SEQUENCES -> shard.history.skipSequences(entry.readVarLong());
       case SWAP_CHECKPOINT -> shard.checkpoints.applySwap(CheckpointRequest.readFrom(entry));
-      case CLOSE_STREAM -> shard.streams.closeStream(entry.readLong());
+      case CLOSE_STREAM -> shard.streams.closeStreams(entry);
       case REJECTION -> unlistedInstruments.applyRejection(ReferenceRejection.readFrom(entry));
       case SEAL_EPOCH -> {
         if (!applySeal(entry)) {

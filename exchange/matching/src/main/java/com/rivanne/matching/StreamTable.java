@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ListCodec;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -88,8 +89,12 @@ final class StreamTable {
     }
   }
 
-  /** Makes every later request of the stream out of order. */
-  void closeStream(long streamId) {
+  /** Makes every later request of the streams that {@code entry} lists out of order. */
+  void closeStreams(ByteReader entry) {
+    ListCodec.readList(entry, ByteReader::readLong).forEach(this::closeStream);
+  }
+
+  private void closeStream(long streamId) {
     int slot = findSlot(streamId);
     if (slot == NO_SLOT) {
       insertStream(streamId, CLOSED_SEQUENCE);

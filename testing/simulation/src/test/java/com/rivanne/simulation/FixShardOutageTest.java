@@ -4,12 +4,15 @@ import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
+import com.rivanne.protocol.wire.StreamClosures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logons and requests while one of two shards has no leader. */
@@ -70,12 +73,45 @@ class FixShardOutageTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Only a connection repeats the fence; see journal/bugs/fix/fence-of-a-silent-shard.md",
-      withExceptions = AssertionError.class)
   void shouldFenceEarlierConnectionAfterTheLaterOneHasEnded() {
     assertEarlierConnectionIsFenced(/* reconnectsFirst= */ false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 300", "true, 7000", "false, 0", "false, 300", "false, 3000"})
+  void shouldFenceEarlierConnectionInAnyOrderOfReturns(boolean shardReturnsFirst, int intervalMs) {
+    List<SimulatedNode> gateways = cluster.getNodes(Role.GATEWAY);
+    List<SimulatedNode> shardNodes = listMajorityNodes(1 - STATE_SHARD);
+    String reference = "|11=late|54=1|55=SIM" + (1 - STATE_SHARD);
+    var first = new ScriptedInitiator(run, "ENGINE", 1);
+    first.logOn(gateways.getFirst());
+    gateways.getFirst().getHost().pauseProcess();
+    first.sendMessage("35=D|40=2|44=10|38=10" + reference);
+    shardNodes.forEach(node -> node.getHost().pauseProcess());
+    runFor(6);
+    var second = new ScriptedInitiator(run, "ENGINE", 1);
+    assertMessages(second.logOn(gateways.getLast()), "35=A");
+    gateways.getLast().killProcess();
+
+    Runnable resumeShard = () -> shardNodes.forEach(node -> node.getHost().resumeProcess());
+    Runnable resumeGateway = () -> gateways.getFirst().getHost().resumeProcess();
+    (shardReturnsFirst ? resumeShard : resumeGateway).run();
+    run.simulator().runFor(Duration.ofMillis(intervalMs));
+    (shardReturnsFirst ? resumeGateway : resumeShard).run();
+
+    runFor(10);
+    var observer = new ScriptedInitiator(run, "OBSERVER", 1);
+    observer.logOn(gateways.getFirst());
+    assertMessages(observer.exchangeMessage("35=H" + reference), "58=unknown_order");
+  }
+
+  @Test
+  void shouldLogOnAfterAnyNumberOfTakeoversDuringAnOutage() {
+    stopShard(1 - STATE_SHARD);
+
+    for (int count = 0; count < StreamClosures.MAX_STREAMS + 3; count++) {
+      assertMessages(new ScriptedInitiator(run, "ENGINE", 1).logOn(buyer.getGateway()), "35=A");
+    }
   }
 
   private void assertEarlierConnectionIsFenced(boolean reconnectsFirst) {
@@ -205,11 +241,14 @@ class FixShardOutageTest extends FixScenario {
     assertAnswers(initiator, "35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + shard, "150=0");
   }
 
-  /** Stops the shard's own node, and one of the two that it shares with the other shard. */
   private void stopShard(int shard) {
-    cluster.getNodes().get(shard == 0 ? 0 : 3).killProcess();
-    cluster.getNodes().get(1).killProcess();
+    listMajorityNodes(shard).forEach(SimulatedNode::killProcess);
     runFor(2);
+  }
+
+  /** Returns the shard's own node, and one of the two that it shares with the other shard. */
+  private List<SimulatedNode> listMajorityNodes(int shard) {
+    return List.of(cluster.getNodes().get(shard == 0 ? 0 : 3), cluster.getNodes().get(1));
   }
 
   private static boolean hasTwoShardsOnFourNodes(long seed) {

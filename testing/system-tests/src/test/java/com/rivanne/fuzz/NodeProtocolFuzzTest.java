@@ -26,6 +26,7 @@ import com.rivanne.cluster.ledger.SettledEpochRequest;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.CheckpointResponse;
+import com.rivanne.cluster.shard.ClosureNotice;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
@@ -192,6 +193,7 @@ class NodeProtocolFuzzTest {
       case FENCE -> FenceMessage.readFrom(frame);
       case PRESENCE -> PresenceUpdate.readFrom(frame);
       case PRESENCE_BARRIER -> PresenceBarrier.readFrom(frame);
+      case CLOSURES -> ClosureNotice.readFrom(frame);
       case PING -> Ping.checkVersion(frame);
       case LEADERSHIP -> LeadershipNotice.readFrom(frame);
 

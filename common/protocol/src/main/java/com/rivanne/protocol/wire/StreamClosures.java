@@ -4,9 +4,9 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
 
 /**
- * The query that closes a stream of its credential on one shard. After a result without a reason,
- * the shard executes no request of that stream. The query has a reserved order ID, and carries the
- * stream's ID as its {@code detailSequence}.
+ * The query that closes a stream of its credential on all shards, and asks one to confirm it. After
+ * a result without a reason, that shard executes no request of the stream. The query has a reserved
+ * order ID, and carries the stream's ID as its {@code detailSequence}.
  */
 public final class StreamClosures {
   /** How many different streams one connection may close. */

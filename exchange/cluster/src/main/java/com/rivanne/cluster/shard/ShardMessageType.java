@@ -23,6 +23,7 @@ import com.rivanne.transport.Connection;
  *   <tr><td>{@code PRESENCE_BARRIER}<td>both<td>Sent when a grace period has ended. The echo
  *       follows every earlier logon, so the leader cancels only after it, or after 100 ms without
  *       a frame.
+ *   <tr><td>{@code CLOSURES}<td>both<td>Closed streams, which the receiver forwards if they are new
  *   <tr><td>{@code BATCH}<td>leader<td>Request records, which the leader packs into log entries;
  *       numbered for each link, shard and term
  *   <tr><td>{@code RESULTS}<td>gateway<td>The results of consecutive requests of one batch. A
@@ -80,7 +81,9 @@ public enum ShardMessageType {
   /** Either direction: {@link FenceMessage}. */
   FENCE,
   /** Either direction: {@link PresenceBarrier}. */
-  PRESENCE_BARRIER;
+  PRESENCE_BARRIER,
+  /** Either direction: {@link ClosureNotice}. */
+  CLOSURES;
 
   private static final ShardMessageType[] BY_CODE = values();
 

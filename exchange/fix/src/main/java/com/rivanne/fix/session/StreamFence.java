@@ -49,7 +49,6 @@ public final class StreamFence {
   // Has an entry for each shard on which a stream is being closed.
   private final Map<Integer, Queue<Consumer<Reason>>> waitingActionsByShard = new HashMap<>();
   private final BitSet unansweredShards = new BitSet();
-  private @Nullable Runnable takeoverAction;
   private @Nullable Runnable logonAction;
   // Before the takeover, the newest stream is still that of the session's owner.
   private @Nullable OpenStream ownerStream;
@@ -81,13 +80,15 @@ public final class StreamFence {
     ListCodec.writeList(writer, streams, OpenStream::writeTo);
   }
 
-  /** Runs {@code action} once the list has room for this connection's stream. */
-  public void prepareTakeover(Runnable action) {
-    if (earlierStreams.size() < StreamClosures.MAX_STREAMS) {
-      action.run();
-    } else {
-      takeoverAction = action;
-      startClosures();
+  /**
+   * Makes room in the list for this connection's stream. The gateway passes the closure of a
+   * removed stream to each shard before any request of this connection.
+   */
+  public void prepareTakeover() {
+    if (earlierStreams.size() == StreamClosures.MAX_STREAMS) {
+      OpenStream oldest = earlierStreams.removeFirst();
+      client.submitQuery(
+          StreamClosures.createQuery(oldest.shards().nextSetBit(0), oldest.streamId()), _ -> {});
     }
   }
 
@@ -162,11 +163,7 @@ public final class StreamFence {
 
   private void recordClosure(OpenStream stream, int shard) {
     stream.shards().clear(shard);
-    Runnable action = takeoverAction;
-    if (earlierStreams.removeIf(earlier -> earlier.shards().isEmpty()) && action != null) {
-      takeoverAction = null;
-      action.run();
-    }
+    earlierStreams.removeIf(earlier -> earlier.shards().isEmpty());
   }
 
   private void runWaitingActions(int shard, Reason reason) {

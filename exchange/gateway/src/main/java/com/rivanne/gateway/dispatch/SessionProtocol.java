@@ -472,6 +472,7 @@ public final class SessionProtocol {
       if (readOnly || !closedStreamIds.contains(streamId)) {
         refuseQuery(closure, readOnly ? Reason.NONE : Reason.RATE_LIMITED);
       } else {
+        router.announceClosure(streamId);
         routeQuery(StreamClosures.replaceStreamId(closure, streamId));
       }
     }

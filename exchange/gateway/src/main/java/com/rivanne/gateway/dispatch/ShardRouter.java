@@ -7,6 +7,8 @@ import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointResponse;
+import com.rivanne.cluster.shard.ClosedStreams;
+import com.rivanne.cluster.shard.ClosureNotice;
 import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
@@ -58,6 +60,7 @@ public final class ShardRouter implements MatchingLink.Listener {
   private final ClusterView view;
   private final Map<Endpoint.Service, MatchingLink> links = new LinkedHashMap<>();
   private final PresencePublisher presence;
+  private final ClosedStreams closedStreams = new ClosedStreams();
   private final QueryRouter queries;
   private final CheckpointRouter checkpoints;
   private final SubscriptionManager subscriptions;
@@ -117,6 +120,11 @@ public final class ShardRouter implements MatchingLink.Listener {
 
   PresencePublisher getPresence() {
     return presence;
+  }
+
+  /** Tells every shard, also one that is down, without waiting for any. */
+  void announceClosure(long streamId) {
+    forwardClosures(closedStreams.addStream(streamId));
   }
 
   CheckpointRouter getCheckpoints() {
@@ -187,6 +195,7 @@ public final class ShardRouter implements MatchingLink.Listener {
   public void onOpen(Connection connection) {
     subscriptions.createFullUpdate().send(connection);
     presence.onLinkOpen(connection);
+    closedStreams.createFullNotice().send(connection);
   }
 
   @Override
@@ -206,6 +215,7 @@ public final class ShardRouter implements MatchingLink.Listener {
       case DAY -> applyDay(DayNotice.readFrom(frame));
       case LEADERSHIP -> onNotice(source, LeadershipNotice.readFrom(frame));
       case FENCE -> applyFence(source, FenceMessage.readFrom(frame));
+      case CLOSURES -> forwardClosures(closedStreams.mergeNotice(ClosureNotice.readFrom(frame)));
       case CONTROLS -> applyControls(ControlsNotice.readFrom(frame));
       case QUERY_RESPONSE -> queries.onResponse(QueryResponse.readFrom(frame));
       default -> throw new MalformedDataException("unexpected " + type + " from a matching node");
@@ -293,6 +303,12 @@ public final class ShardRouter implements MatchingLink.Listener {
       shard.requests().onNewLeader();
       shard.feed().onNewLeader();
       shard.market().restartFeed();
+    }
+  }
+
+  private void forwardClosures(ClosureNotice added) {
+    if (!added.closures().isEmpty()) {
+      links.values().forEach(link -> link.sendOnAllConnections(added::send));
     }
   }
 

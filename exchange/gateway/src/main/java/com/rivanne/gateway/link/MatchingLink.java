@@ -1,6 +1,5 @@
 package com.rivanne.gateway.link;
 
-import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.ShardMessageType;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
@@ -13,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * gateway's cancel-on-disconnect sessions have ended.
  *
  * <p>The gateway pings each link every 200 ms. A ping that is unanswered for 1 s makes the link's
- * leaders unreachable, and after 5 s the connection is replaced. The old one carries only pings and
- * {@code PRESENCE} until the new one works, so that a paused node sees no disconnect. Timeouts
- * count timer ticks, so a pause of the gateway itself expires nothing.
+ * leaders unreachable, and after 5 s the connection is replaced. The old one carries only pings,
+ * {@code CLOSURES} and {@code PRESENCE} until the new one works, so that a paused node sees no
+ * disconnect. Timeouts count timer ticks, so a pause of the gateway itself expires nothing.
  */
 public final class MatchingLink {
   private static final int UNRESPONSIVE_TICKS = 10;
@@ -74,12 +74,13 @@ public final class MatchingLink {
     return current != null && current.getSaturatedShard() == shard;
   }
 
-  void sendPresence(PresenceUpdate update) {
+  /** Sends on the replaced connection too, which a paused node reads first. */
+  public void sendOnAllConnections(Consumer<Connection> sender) {
     if (current != null) {
-      update.send(current.getConnection());
+      sender.accept(current.getConnection());
     }
     if (replaced != null) {
-      update.send(replaced.getConnection());
+      sender.accept(replaced.getConnection());
     }
   }
 

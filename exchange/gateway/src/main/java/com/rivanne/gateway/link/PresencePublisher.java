@@ -116,6 +116,6 @@ public final class PresencePublisher {
 
   private void broadcastEvents(List<SessionEvent> events) {
     var update = new PresenceUpdate(loopIndex, events);
-    links.forEach(link -> link.sendPresence(update));
+    links.forEach(link -> link.sendOnAllConnections(update::send));
   }
 }

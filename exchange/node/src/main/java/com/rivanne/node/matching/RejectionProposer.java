@@ -6,6 +6,7 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,7 +40,7 @@ final class RejectionProposer {
   /** As {@link #decideRejection}. */
   void closeStream(long streamId, Consumer<Reason> callback) {
     proposeIfUndecided(
-        ShardEntries.encodeCloseStream(streamId),
+        ShardEntries.encodeCloseStreams(List.of(streamId)),
         () -> state.isStreamClosed(streamId) ? Reason.NONE : null,
         callback);
   }

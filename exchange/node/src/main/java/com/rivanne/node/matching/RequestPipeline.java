@@ -49,6 +49,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private final DeferredTask proposeTask;
   private final BatchAdmission admission;
   private final DraftOffloader drafts;
+  private final ClosureProposer closures;
 
   // The entry under construction.
   private final EntryBuilder openEntry;
@@ -109,6 +110,7 @@ final class RequestPipeline implements BatchAdmission.Listener {
     this.openEntry = admission.getBuilder();
     this.drafts =
         new DraftOffloader(loop, otherLoops, config, admission, this, this::proposeEntries);
+    this.closures = new ClosureProposer(replica, state);
     this.term = replica.getTerm();
     this.proposeTask = new DeferredTask(loop, this::proposeEntries);
     this.spaceExpiryNs = loop.getStepTimeNs();
@@ -150,6 +152,10 @@ final class RequestPipeline implements BatchAdmission.Listener {
   /** Returns the number of requests that are admitted and unanswered. */
   private int getAdmittedCount() {
     return pendingRequestCount + drafts.getDraftedRequestCount();
+  }
+
+  ClosureProposer getClosures() {
+    return closures;
   }
 
   BatchAdmission getAdmission() {
@@ -400,7 +406,10 @@ final class RequestPipeline implements BatchAdmission.Listener {
 
   /** Flow control counts {@code unpackedBytes}, which follows the work of applying the entry. */
   private boolean tryPropose(byte[] payload, int length, int unpackedBytes) {
-    long index = replica.proposeBatch(payload, length);
+    long index =
+        closures.tryProposeClosures()
+            ? replica.proposeBatch(payload, length)
+            : Replica.NOT_PROPOSED;
     if (index == Replica.NOT_PROPOSED) {
       return false;
     }

@@ -4,6 +4,8 @@ import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.ClosedStreams;
+import com.rivanne.cluster.shard.ClosureNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
 import com.rivanne.cluster.shard.MarketMessage;
@@ -46,6 +48,7 @@ final class ShardService {
   private final RequestBatch batch = new RequestBatch();
 
   private final ReportRouter reportRouter = new ReportRouter();
+  private final ClosedStreams closedStreams = new ClosedStreams();
   private final SessionPresence sessionPresence;
   private final SocketOffloader offloader;
   private final SaturationMeter saturation;
@@ -87,6 +90,7 @@ final class ShardService {
 
   void addLeader(ShardLeader leader) {
     leaders.add(leader);
+    leader.getPipeline().getClosures().addClosures(closedStreams.createFullNotice());
     links.forEach(link -> link.openChannel(leader));
   }
 
@@ -121,6 +125,14 @@ final class ShardService {
     offloader.moveSockets(loads, links.stream().map(link -> link.connection).toList());
   }
 
+  private void applyClosures(ClosureNotice notice) {
+    ClosureNotice added = closedStreams.mergeNotice(notice);
+    if (!added.closures().isEmpty()) {
+      leaders.forEach(leader -> leader.getPipeline().getClosures().addClosures(added));
+      links.forEach(link -> added.send(link.connection));
+    }
+  }
+
   /** Returns false also once a revision has removed the gateway. */
   private boolean isFromGateway(Connection connection) {
     return cluster
@@ -152,6 +164,7 @@ final class ShardService {
         return;
       }
       links.add(this);
+      closedStreams.createFullNotice().send(connection);
       linkIndex = reportRouter.addLink();
       leaders.forEach(this::openChannel);
     }
@@ -174,6 +187,7 @@ final class ShardService {
         case PRESENCE ->
             presence.applyUpdate(connection.getPeerNodeId(), PresenceUpdate.readFrom(frame));
         case PRESENCE_BARRIER -> presence.onBarrierEcho(PresenceBarrier.readFrom(frame));
+        case CLOSURES -> applyClosures(ClosureNotice.readFrom(frame));
         case FEED_UPDATE -> onFeedUpdate(FeedUpdate.readFrom(frame));
         case PAGE_REQUEST -> onPageRequest(PageRequest.readFrom(frame));
         case QUERY_REQUEST -> onQueryRequest(QueryRequest.readFrom(frame));
