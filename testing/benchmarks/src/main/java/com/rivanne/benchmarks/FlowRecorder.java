@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -57,6 +58,7 @@ final class FlowRecorder implements AutoCloseable {
   private final RequestTracker tracker;
   private final RequestGenerator generator;
   private final RequestRecord record = new RequestRecord();
+  private Consumer<ExecutionReport> fillListener = _ -> {};
   private long nowNs;
   private long requestCount;
   private long sealedEpoch;
@@ -84,6 +86,14 @@ final class FlowRecorder implements AutoCloseable {
       logs.add(new ShardLog(shard));
       shards.setLiveTarget(shard, ReportTarget.adaptSink(logs.getLast()));
     }
+  }
+
+  ShardGroup getShards() {
+    return shards;
+  }
+
+  void setFillListener(Consumer<ExecutionReport> listener) {
+    fillListener = listener;
   }
 
   /** Records the orders that fill the books. Call it once, before {@link #recordBurst}. */
@@ -221,6 +231,7 @@ final class FlowRecorder implements AutoCloseable {
 
     @Override
     public void onReport(ExecutionReport report) {
+      fillListener.accept(report);
       tracker.recordFill(
           tracker.findOrderKey(report),
           report.getOrderId(),

@@ -31,8 +31,15 @@ final class HistoryHost implements AutoCloseable {
   private final ExecutorService backgroundWorker = Executors.newSingleThreadExecutor();
   private final List<ShardHistory> histories = new ArrayList<>();
 
+  private Executor reportWorker = backgroundWorker;
+
   HistoryHost() throws IOException {
     directory = Files.createTempDirectory("rivanne-benchmark");
+  }
+
+  /** Runs the scans for pages of past reports on {@code worker}. */
+  void setReportWorker(Executor worker) {
+    reportWorker = worker;
   }
 
   ShardHistory createHistory(int shard) {
@@ -91,6 +98,9 @@ final class HistoryHost implements AutoCloseable {
 
     @Override
     public Executor createWorker(String name, WorkerKind kind) {
+      if (name.equals("history-reports")) {
+        return task -> reportWorker.execute(task);
+      }
       return kind == WorkerKind.FOREGROUND ? foregroundWorker : backgroundWorker;
     }
   }

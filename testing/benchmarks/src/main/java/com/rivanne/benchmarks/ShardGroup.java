@@ -40,6 +40,10 @@ final class ShardGroup implements AutoCloseable {
     }
   }
 
+  HistoryHost getHost() {
+    return host;
+  }
+
   void setLiveTarget(int shard, ReportTarget target) {
     shards[shard].getHistory().setLiveTarget(target);
   }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * scans until it is full or has reached the head, so that they need not wait for a round trip. See
  * journal/decisions/gateway/shared-report-scans.md. Owned by the shard's event loop.
  */
-final class ReportScanner {
+public final class ReportScanner {
   private static final int MAX_PENDING_PAGES = 256;
   // The oldest page waits for those that trail it by up to this many sequences. Once they have
   // reached it, all advance together.
@@ -35,7 +35,7 @@ final class ReportScanner {
   private boolean scanning;
   private boolean stopped;
 
-  ReportScanner(EventLoop loop, ShardHistory history, int maxPageBytes) {
+  public ReportScanner(EventLoop loop, ShardHistory history, int maxPageBytes) {
     this.loop = loop;
     this.history = history;
     this.maxPageBytes = maxPageBytes;
@@ -45,7 +45,7 @@ final class ReportScanner {
    * Sends a page, which is empty if too many are pending; the gateway then asks again. Feeds are
    * flushed after every apply, so a page cannot overtake a feed frame.
    */
-  void readPage(Connection connection, PageRequest request) {
+  public void readPage(Connection connection, PageRequest request) {
     ReportPage page = new ReportPage(connection, request, maxPageBytes, scanCount);
     if (!hasReports(page) || pendingPages.size() == MAX_PENDING_PAGES) {
       page.sendPage();
