@@ -10,6 +10,7 @@ import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportTopic;
+import com.rivanne.protocol.sbe.ProgressDecoder;
 import com.rivanne.protocol.sbe.ResultDecoder;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MessageDecoder;
@@ -54,6 +55,7 @@ public final class ClientSession {
   private final SessionLogon logon;
   private final SessionSubscriptions subscriptions;
   private @Nullable KeepaliveLink keepalive; // Only with cancel-on-disconnect.
+  private boolean awaitsProgressToReturn;
 
   ClientSession(
       LoopResources resources,
@@ -323,13 +325,29 @@ public final class ClientSession {
             link.getGateways(), resources.shareGatewayList(list), resources.loop.getRandom());
     if (!updated.equals(link.getGateways())) {
       link.setGateways(updated);
+      awaitsProgressToReturn = false;
       probe.close();
     }
   }
 
+  /**
+   * A quiet session's cursor is up to 2 s old, and every shard would scan that history for the next
+   * gateway. So the return waits for the next progress messages, or else for the next call.
+   */
   private void returnToPreferredGateway() {
-    link.startReturning();
-    reconnectIfDrained();
+    awaitsProgressToReturn = !awaitsProgressToReturn && subscriptions.receivesProgress();
+    if (!awaitsProgressToReturn) {
+      link.startReturning();
+      reconnectIfDrained();
+    }
+  }
+
+  private void handleProgress(ProgressDecoder progress) {
+    boolean endsRound = progress.shard() == getLogon().referenceData().getShardCount() - 1;
+    subscriptions.getSubscribedStream().onProgress(progress);
+    if (endsRound && awaitsProgressToReturn) {
+      returnToPreferredGateway();
+    }
   }
 
   private void handleSessionError(SessionError error) {
@@ -410,7 +428,7 @@ public final class ClientSession {
         }
         case PACKED_NETS -> onPackedNets(frame);
         case MARKET_DATA -> subscriptions.onMarketData(decoder);
-        case PROGRESS -> subscriptions.getSubscribedStream().onProgress(decoder.readProgress());
+        case PROGRESS -> handleProgress(decoder.readProgress());
         case EPOCH_SETTLED ->
             subscriptions.getSubscribedStream().onEpochSettled(decoder.readEpochSettled());
         case CREDIT_USAGE -> queries.onAnswer(decoder.readCreditUsage());
@@ -445,6 +463,7 @@ public final class ClientSession {
 
     @Override
     public void onDisconnect(String reason) {
+      awaitsProgressToReturn = false;
       logon.onDisconnect();
       requests.forEachSender(ShardSender::onDisconnect);
       queries.onDisconnect();

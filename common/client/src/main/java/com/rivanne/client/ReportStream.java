@@ -61,6 +61,10 @@ final class ReportStream {
     Arrays.setAll(reportSequences, shard -> sequences[shard]);
   }
 
+  boolean selectsReports() {
+    return topicMask != ReportTopic.NETS.getMask();
+  }
+
   long getHighestFillEpoch() {
     return highestFillEpoch;
   }
@@ -77,8 +81,7 @@ final class ReportStream {
       return;
     }
     boolean shardsKnown =
-        topicMask == ReportTopic.NETS.getMask()
-            || Arrays.stream(reportSequences).allMatch(value -> value >= 0);
+        !selectsReports() || Arrays.stream(reportSequences).allMatch(value -> value >= 0);
     boolean ledgerKnown = !ReportTopic.NETS.isSelectedBy(topicMask) || settledEpoch >= 0;
     if (shardsKnown && ledgerKnown) {
       established = true;

@@ -90,6 +90,11 @@ final class SessionSubscriptions {
     return reports;
   }
 
+  /** Returns whether the gateway sends progress messages to this session. */
+  boolean receivesProgress() {
+    return reports != null && reports.selectsReports();
+  }
+
   long getHighestFillEpoch() {
     return reports == null ? 0 : reports.getHighestFillEpoch();
   }

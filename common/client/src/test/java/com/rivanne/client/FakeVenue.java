@@ -54,6 +54,7 @@ final class FakeVenue {
   final Map<String, Long> orderIdsByClientId = new LinkedHashMap<>();
 
   final List<Logon> logons = new ArrayList<>();
+  final List<Subscribe> subscriptions = new ArrayList<>();
 
   /** Returns the reason to refuse an attempt before duplicate detection, or {@link Reason#NONE}. */
   Function<OrderRequest, Reason> refusalPolicy = _ -> Reason.NONE;
@@ -91,6 +92,7 @@ final class FakeVenue {
   private final Map<List<Long>, Long> highestSequenceByStream = new HashMap<>();
   private final MessageEncoder encoder = new MessageEncoder();
   private final MessageDecoder decoder = new MessageDecoder();
+  private final List<Session> subscribedSessions = new ArrayList<>();
   private int currentNodeId;
 
   FakeVenue(Simulator simulator) {
@@ -120,6 +122,13 @@ final class FakeVenue {
       } else if (hosts[nodeId].isPaused()) {
         hosts[nodeId].resumeProcess();
       }
+    }
+  }
+
+  /** Tells each subscription that all reports through {@link #lastReportSequence} were sent. */
+  void sendProgress() {
+    for (Session session : subscribedSessions) {
+      hosts[session.nodeId].getEventLoop(0).execute(session::sendProgress);
     }
   }
 
@@ -263,7 +272,17 @@ final class FakeVenue {
               encoder.writeQueryResult(writer, new QueryResult(query.queryId(), reason, matches)));
     }
 
+    private void sendProgress() {
+      for (int shard : List.of(0, 1)) {
+        reportSequences[shard] = lastReportSequence;
+        sendMessage(writer -> encoder.writeProgress(writer, shard, lastReportSequence, 0));
+      }
+    }
+
     private void onSubscribe(Subscribe subscribe) {
+      subscriptions.add(subscribe);
+      subscribedSessions.removeIf(earlier -> earlier.streamId == streamId);
+      subscribedSessions.add(this);
       for (int shard : List.of(0, 1)) {
         long requested = subscribe.reportSequences()[shard];
         reportSequences[shard] =

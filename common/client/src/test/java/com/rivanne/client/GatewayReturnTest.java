@@ -3,8 +3,10 @@ package com.rivanne.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.protocol.Reason;
+import com.rivanne.protocol.ReportTopic;
 import com.rivanne.testkit.SimulatedHost;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class GatewayReturnTest {
@@ -22,6 +24,39 @@ class GatewayReturnTest {
   void shouldStayIfBothTimeoutsTogetherCannotCoverAReturn() {
     assertThat(countReturnsUnderLoad(options.withLastAttemptTimeout(Duration.ofMillis(100))))
         .isZero();
+  }
+
+  @Test
+  void shouldReturnWithTheCursorOfTheNextProgressMessages() {
+    awaitProbeOfSubscribedSession();
+    venue.lastReportSequence = 700;
+    venue.sendProgress();
+    fixture.runForMs(100);
+
+    assertThat(venue.subscriptions).hasSize(3);
+    assertThat(venue.subscriptions.getLast().reportSequences()).containsOnly(700);
+  }
+
+  @Test
+  void shouldReturnAfterTheNextProbeIfNoProgressArrives() {
+    awaitProbeOfSubscribedSession();
+    fixture.runForMs(11_000);
+
+    assertThat(venue.subscriptions).hasSize(3);
+  }
+
+  private void awaitProbeOfSubscribedSession() {
+    RivanneClient client = fixture.connectClient(options);
+    venue.eventsPerInterval = 0;
+    fixture.awaitValue(
+        client.subscribe(
+            FakeVenue.FIRMS, Set.of(ReportTopic.FILLS), ReportCursor.NOW, new ReportListener() {}));
+    venue.getCurrentGateway().killProcess();
+    fixture.runForMs(1_000);
+    venue.startGateways();
+    int logonCount = venue.logons.size();
+    fixture.runUntil(() -> venue.logons.size() > logonCount);
+    fixture.runForMs(500);
   }
 
   private int countReturnsUnderLoad(ClientOptions clientOptions) {

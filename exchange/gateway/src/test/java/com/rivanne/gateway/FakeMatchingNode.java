@@ -35,6 +35,8 @@ import java.util.stream.IntStream;
 
 /** Speaks the shard protocol, with leadership and faults under the test's control. */
 final class FakeMatchingNode {
+  private static final int PAGE_FRAME_BYTES = 300;
+
   final SimulatedHost host;
 
   /** Batches are applied, but their results are lost. */
@@ -237,15 +239,26 @@ final class FakeMatchingNode {
     private void sendPage(PageRequest request) {
       FakeShard shard = shards.get(request.shard());
       shard.pageCount++;
-      int throughSequence = (int) request.afterSequence();
+      int afterSequence = (int) request.getAfterSequence();
+      int throughSequence = afterSequence;
+      long remainingBytes = request.maxBytes();
       while (throughSequence < Math.min(shard.reports.size(), shard.maxPageSequence)
-          && writer.getByteCount() < request.maxBytes()) {
+          && writer.getByteCount() < remainingBytes) {
+        if (writer.getByteCount() >= PAGE_FRAME_BYTES) {
+          remainingBytes -= writer.getByteCount();
+          writer.sendPageFrame(connection, request, afterSequence, throughSequence, false);
+          afterSequence = throughSequence;
+        }
         ExecutionReport report = shard.reports.get(throughSequence++);
-        if (request.selection().isSelected(report.getFirm(), report.getKind())) {
-          writer.appendReport(report);
+        for (PageRequest.Part part : request.parts()) {
+          if (report.getSequence() > part.afterSequence()
+              && part.selection().isSelected(report.getFirm(), report.getKind())) {
+            writer.appendReport(report);
+            shard.pagedReportCount++;
+          }
         }
       }
-      writer.sendPage(connection, request, throughSequence);
+      writer.sendPageFrame(connection, request, afterSequence, throughSequence, true);
     }
   }
 }

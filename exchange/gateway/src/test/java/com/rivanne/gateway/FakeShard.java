@@ -29,6 +29,7 @@ final class FakeShard {
   long lastBatchFillEpoch;
   int batchCount;
   int pageCount;
+  int pagedReportCount;
   long maxPageSequence = Long.MAX_VALUE;
   Reason refusal = Reason.NONE;
   Reason unlistedReason = Reason.UNKNOWN_INSTRUMENT;

@@ -290,8 +290,12 @@ public final class HistoryReader {
    *     head if that is at least the last sequence during the callback
    */
   public void readReports(long afterSequence, ReportSink page, LongConsumer callback) {
-    ReportGenerator generator =
-        new ReportGenerator(shard, ReportTarget.adaptSink(page), Math.max(0, afterSequence));
+    scanReports(afterSequence, ReportTarget.adaptSink(page), callback);
+  }
+
+  /** As {@link #readReports}, without decoding the reports. */
+  public void scanReports(long afterSequence, ReportTarget page, LongConsumer callback) {
+    ReportGenerator generator = new ReportGenerator(shard, page, Math.max(0, afterSequence));
     Runnable finishPage =
         () -> {
           long position = generator.getThroughSequence();

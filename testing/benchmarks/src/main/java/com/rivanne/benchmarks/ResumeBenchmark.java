@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -137,6 +138,10 @@ public final class ResumeBenchmark {
     }
   }
 
+  private long getAgeNs(long sequence) {
+    return simulator.getTimeNs() - timeNsByLastSequence.ceilingEntry(sequence).getValue();
+  }
+
   private void runFlow(int durationMs) {
     for (int timeMs = 0; timeMs < durationMs; timeMs += STEP_MS) {
       leaderLoop.execute(
@@ -170,8 +175,7 @@ public final class ResumeBenchmark {
       int firm = rankedFirms.get(3 * rank);
       EventLoop loop = loops.get(random.nextInt(loops.size()));
       ResumedSession session =
-          new ResumedSession(
-              loop, firm, sequence -> timeNsByLastSequence.ceilingEntry(sequence).getValue());
+          new ResumedSession(loop, firm, sequence -> loop.getTimeNs() - getAgeNs(sequence));
       sessionsByFirm.put(firm, session);
       String token = hasOwnCredentials ? "f" + firm : "all";
       int arrivalMs = scenario.drawArrivalMs(random, rank);
@@ -180,7 +184,9 @@ public final class ResumeBenchmark {
           () -> session.setCursor(leader.getLastSequence()));
       simulator.schedule(
           Duration.ofMillis(FIRST_ARRIVAL_MS + arrivalMs),
-          () -> loop.execute(() -> session.subscribe(protocols.get(loop), token)));
+          () ->
+              loop.execute(
+                  () -> session.subscribe(Objects.requireNonNull(protocols.get(loop)), token)));
     }
   }
 

@@ -11,6 +11,7 @@ public final class ReportReader {
   private long filterVersion;
   private long openEpoch;
   private long pageId;
+  private boolean endsPage;
   private int shard;
   private long afterSequence;
   private long throughSequence;
@@ -23,6 +24,7 @@ public final class ReportReader {
 
   public ReportReader wrapPage(ByteReader frame) {
     pageId = frame.readVarLong();
+    endsPage = frame.readBoolean();
     return wrapRange(frame);
   }
 
@@ -39,6 +41,11 @@ public final class ReportReader {
   /** Valid for a page only. */
   public long getPageId() {
     return pageId;
+  }
+
+  /** Returns whether no further frame of this page follows. Valid for a page only. */
+  public boolean endsPage() {
+    return endsPage;
   }
 
   public int getShard() {

@@ -30,6 +30,10 @@ public final class ReportWriter {
     PackedReport.writeReport(records, report);
   }
 
+  public void appendReports(ReportRows rows) {
+    rows.packReports(records);
+  }
+
   /**
    * Sends the buffered reports as a feed frame and clears the buffer.
    *
@@ -64,11 +68,20 @@ public final class ReportWriter {
     return frame;
   }
 
-  /** Sends the buffered reports as the answer to {@code request} and clears the buffer. */
-  public void sendPage(Connection connection, PageRequest request, long throughSequence) {
+  /**
+   * Sends the buffered reports as a frame of the answer to {@code request} and clears the buffer.
+   * The ranges of an answer's frames must be adjacent.
+   */
+  public void sendPageFrame(
+      Connection connection,
+      PageRequest request,
+      long afterSequence,
+      long throughSequence,
+      boolean endsPage) {
     ByteWriter frame = ShardMessageType.PAGE.beginFrame(connection);
     frame.writeVarLong(request.pageId());
-    writeRange(frame, request.shard(), request.afterSequence(), throughSequence);
+    frame.writeBoolean(endsPage);
+    writeRange(frame, request.shard(), afterSequence, throughSequence);
     drainReports(frame);
     connection.endFrame();
   }

@@ -33,8 +33,8 @@ import com.rivanne.transport.Connection;
  *       them, and sets its version
  *   <tr><td>{@code FEED}<td>gateway<td>All selected reports in a range of sequences, the filter
  *       version and the open epoch
- *   <tr><td>{@code PAGE_REQUEST}, {@code PAGE}<td>leader, gateway<td>Selected reports after a
- *       sequence: 64 KiB, doubling to 512 KiB while a cursor stays behind
+ *   <tr><td>{@code PAGE_REQUEST}, {@code PAGE}<td>leader, gateway<td>Each selected firm's
+ *       reports after its own sequence, in one or more frames
  *   <tr><td>{@code QUERY_REQUEST}, {@code QUERY_RESPONSE}<td>leader, gateway<td>A linearizable
  *       order query
  *   <tr><td>{@code MARKET}<td>both<td>The filter, feed and pages of market data
@@ -59,7 +59,7 @@ public enum ShardMessageType {
   FEED,
   /** To the leader: {@link PageRequest}. */
   PAGE_REQUEST,
-  /** To the gateway: {@link ReportWriter#sendPage}. */
+  /** To the gateway: {@link ReportWriter#sendPageFrame}. */
   PAGE,
   /** To the leader: {@link QueryRequest}. */
   QUERY_REQUEST,

@@ -22,6 +22,23 @@ final class FirmBits {
     }
   }
 
+  /** As {@link #addFirms}, and returns those that the set lacked. */
+  FirmSet addMissingFirms(FirmSet firms) {
+    IntStream.Builder bounds = IntStream.builder();
+    for (int index = 0; index < firms.getRangeCount(); index++) {
+      int firstFirm = bits.nextClearBit(firms.getFirstFirm(index));
+      while (firstFirm <= firms.getLastFirm(index)) {
+        int nextFirm = bits.nextSetBit(firstFirm);
+        int lastFirm =
+            Math.min(firms.getLastFirm(index), nextFirm < 0 ? Integer.MAX_VALUE : nextFirm - 1);
+        bounds.add(firstFirm).add(lastFirm);
+        firstFirm = bits.nextClearBit(lastFirm + 1);
+      }
+    }
+    addFirms(firms);
+    return FirmSet.ofRanges(bounds.build().toArray());
+  }
+
   void clear() {
     bits.clear();
   }

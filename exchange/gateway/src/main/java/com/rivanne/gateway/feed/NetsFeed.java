@@ -47,6 +47,11 @@ import org.jspecify.annotations.Nullable;
 final class NetsFeed {
   // Cursors share a catch-up page if they are this close. Others take turns.
   private static final int MAX_SHARED_PAGE_EPOCHS = 50;
+  // The members of a catch-up page get a page for each of them in a row, up to this many. Otherwise
+  // cursors that keep arriving would move the start of each page back.
+  private static final int MAX_PAGES_PER_TURN = 32;
+  // A catch-up page has one unit of size for each member, up to this many.
+  private static final int MAX_CATCH_UP_PAGE_FACTOR = 4;
   // The head advances by one page in each round trip, which must hold all that settled meanwhile.
   private static final int HEAD_PAGE_FACTOR = 16;
 
@@ -81,6 +86,8 @@ final class NetsFeed {
   private final Set<Subscription> unresolved = new LinkedHashSet<>();
   private final NetsReader rows = new NetsReader();
   private @Nullable NetsPosition head;
+  private List<NetsCursor> turnMembers = List.of();
+  private int remainingTurnPageCount;
   private long newestFilterVersion;
   private long tickCount;
   private int stalledTickCount;
@@ -258,7 +265,7 @@ final class NetsFeed {
     catchUpPoller.requestPage(
         from,
         firms.toFirmSet(),
-        context.limits().pageBytes(),
+        Math.min(members.size(), MAX_CATCH_UP_PAGE_FACTOR) * context.limits().pageBytes(),
         this::skipArchivedEpochs,
         page ->
             pageScheduler.chargePage(deliverParts(from, NetsPagePart.splitPage(page), members)));
@@ -275,7 +282,23 @@ final class NetsFeed {
   }
 
   private List<NetsCursor> selectCatchUpMembers() {
-    return pageScheduler.selectMembers(cursors.values().stream().filter(this::isBehindHead));
+    turnMembers =
+        --remainingTurnPageCount > 0
+            ? turnMembers.stream().filter(this::canContinueTurn).toList()
+            : List.of();
+    if (turnMembers.isEmpty()) {
+      turnMembers =
+          pageScheduler.selectMembers(cursors.values().stream().filter(this::isBehindHead));
+      remainingTurnPageCount = Math.min(turnMembers.size(), MAX_PAGES_PER_TURN);
+    }
+    return turnMembers;
+  }
+
+  private boolean canContinueTurn(NetsCursor cursor) {
+    Subscription subscription = cursor.getSubscription();
+    return cursors.containsKey(subscription)
+        && isBehindHead(cursor)
+        && subscription.getSession().canReceivePage();
   }
 
   private boolean isBehindHead(NetsCursor cursor) {

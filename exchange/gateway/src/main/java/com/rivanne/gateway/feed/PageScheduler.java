@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the lagging cursors that share the next page of reports or nets. Credentials take turns,
- * and the page starts at a cursor of the one whose turn it is. So neither the number nor the age of
- * one credential's cursors keeps another's from advancing. Loop-owned.
+ * and a page serves all cursors near one of the credential whose turn it is. If it ends before that
+ * cursor, the next page starts there. So neither the number nor the age of one credential's cursors
+ * keeps another's from advancing. Loop-owned.
  */
 final class PageScheduler<T> {
   private final Function<T, Session> sessionGetter;
@@ -26,6 +27,9 @@ final class PageScheduler<T> {
   private final Map<CredentialUsage, Long> lastTurns = new HashMap<>();
   private long turn;
   private @Nullable Session pageOwner;
+  // The cursor whose turn the last page was, if that page started before it.
+  private @Nullable T trailedCursor;
+  private long trailedPosition;
 
   /**
    * Creates a scheduler whose cursors share a page if their positions differ by at most {@code
@@ -48,6 +52,16 @@ final class PageScheduler<T> {
     if (ready.isEmpty()) {
       return ready;
     }
+    T passedOver = trailedCursor;
+    trailedCursor = null;
+    if (passedOver != null
+        && positionGetter.applyAsLong(passedOver) == trailedPosition
+        && ready.contains(passedOver)) {
+      pageOwner = sessionGetter.apply(passedOver);
+      return listNearby(ready, passedOver).stream()
+          .filter(cursor -> order.compare(cursor, passedOver) >= 0)
+          .toList();
+    }
     T first =
         Collections.min(
             ready,
@@ -55,23 +69,28 @@ final class PageScheduler<T> {
     CredentialUsage owner = getUsage(first);
     lastTurns.put(owner, ++turn);
     pageOwner = sessionGetter.apply(first);
-    long position = positionGetter.applyAsLong(first);
-    List<T> nearby =
-        ready.stream()
-            .filter(
-                cursor -> Math.abs(positionGetter.applyAsLong(cursor) - position) <= maxDistance)
-            .toList();
+    List<T> nearby = listNearby(ready, first);
     T start =
         nearby.stream().filter(cursor -> getUsage(cursor).equals(owner)).min(order).orElseThrow();
-    return nearby.stream().filter(cursor -> order.compare(cursor, start) >= 0).toList();
+    if (order.compare(Collections.min(nearby, order), start) < 0) {
+      trailedCursor = start;
+      trailedPosition = positionGetter.applyAsLong(start);
+    }
+    return nearby;
   }
 
   /** Charges the rows of the delivered page to the credential whose turn it was. */
   void chargePage(int rowCount) {
     if (pageOwner != null) {
       pageOwner.chargeReports(rowCount);
-      pageOwner = null;
     }
+  }
+
+  private List<T> listNearby(List<T> cursors, T center) {
+    long position = positionGetter.applyAsLong(center);
+    return cursors.stream()
+        .filter(cursor -> Math.abs(positionGetter.applyAsLong(cursor) - position) <= maxDistance)
+        .toList();
   }
 
   private CredentialUsage getUsage(T cursor) {

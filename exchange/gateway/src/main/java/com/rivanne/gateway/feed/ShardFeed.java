@@ -43,10 +43,12 @@ public final class ShardFeed {
 
   // A cursor that stays behind gets larger pages, up to a millisecond's work for the loop.
   private static final int MAX_PAGE_FACTOR = 8;
+  // A page has one unit of size for each member, so that one pass of the leader usually serves all.
+  private static final int MAX_SHARED_PAGE_FACTOR = 128;
 
   // Subscriptions share a page if their cursors are this close, which is as far as a leader scans
   // for one. Others take turns.
-  private static final long MAX_SHARED_PAGE_DISTANCE = 1 << 23;
+  private static final long MAX_SHARED_PAGE_DISTANCE = 1 << 25;
 
   private final LoopContext context;
   private final int shard;
@@ -184,37 +186,48 @@ public final class ShardFeed {
     }
   }
 
-  public void onPage(ReportReader page) {
-    if (page.getPageId() != pageId) {
+  public void onPage(ReportReader frame) {
+    if (frame.getPageId() != pageId || pageMembers.isEmpty()) {
       return;
     }
+    pageAgeTicks = 0;
     pageMembers.removeIf(member -> !lagging.containsKey(member));
     pageMembers.forEach(member -> member.setReceivingPage(true));
-    while (page.hasNextReport()) {
-      deliverPageReport(readReport(page));
+    while (frame.hasNextReport()) {
+      deliverPageReport(readReport(frame));
     }
-    boolean needsLargerPage = false;
+    // A client that stopped within this frame has a gap before the next.
+    List<Subscription> receivers = new ArrayList<>();
     for (Subscription member : pageMembers) {
-      // The rest of a larger page would be wasted on a client that stopped within this one.
       if (member.isReceivingPage()) {
-        member.advanceCursor(shard, page.getThroughSequence());
-        member.setReceivingPage(hasReachedBacklog(member));
-        needsLargerPage |= !member.isReceivingPage();
+        member.setReceivingPage(false);
+        member.advanceCursor(shard, frame.getThroughSequence());
+        receivers.add(member);
+      } else {
+        releaseMember(member);
       }
     }
-    pageFactor = needsLargerPage ? Math.min(2 * pageFactor, MAX_PAGE_FACTOR) : 1;
+    pageMembers.clear();
+    pageMembers.addAll(receivers);
+    boolean isAnyBehind = !pageMembers.stream().allMatch(this::hasReachedBacklog);
+    if (isAnyBehind && !frame.endsPage()) {
+      return;
+    }
+    // The rest of a larger page would be wasted on a client that stopped within this one.
+    pageFactor = isAnyBehind ? Math.min(2 * pageFactor, MAX_PAGE_FACTOR) : 1;
     finishPage();
-    // A busy leader answers with an empty range, and is asked again at the next tick.
-    if (page.getThroughSequence() > page.getAfterSequence()) {
+    // A leader that lacks the range answers with an empty one, and is asked again at the next tick.
+    if (frame.getThroughSequence() > frame.getAfterSequence()) {
       requestPage();
     }
   }
 
-  /** Replays the backlog to the members that are still receiving, and releases all members. */
+  /** Replays the backlog to the members that have reached it, and releases all members. */
   private void finishPage() {
     long replayedSequence = position;
     for (Subscription member : pageMembers) {
-      if (member.isReceivingPage()) {
+      if (hasReachedBacklog(member)) {
+        member.setReceivingPage(true);
         replayedSequence = Math.min(replayedSequence, member.getCursor(shard));
       }
     }
@@ -385,24 +398,32 @@ public final class ShardFeed {
     }
     // A session that was only congested needs nothing from the leader.
     if (pageMembers.stream().allMatch(this::hasReachedBacklog)) {
-      pageMembers.forEach(member -> member.setReceivingPage(true));
       finishPage();
       requestPage();
       return;
     }
+    pageAgeTicks = 0;
+    int sizeFactor = Math.clamp(pageMembers.size(), pageFactor, MAX_SHARED_PAGE_FACTOR);
+    new PageRequest(shard, ++pageId, sizeFactor * context.limits().pageBytes(), listPageParts())
+        .send(connection);
+  }
+
+  /** Selects each firm's reports from the lowest cursor of its own subscribers. */
+  private List<PageRequest.Part> listPageParts() {
     FirmBits fillFirms = new FirmBits();
     FirmBits orderEventFirms = new FirmBits();
-    long afterSequence = Long.MAX_VALUE;
-    for (Subscription member : pageMembers) {
-      fillFirms.addFirms(member.getFirms(ReportTopic.FILLS));
-      orderEventFirms.addFirms(member.getFirms(ReportTopic.ORDER_EVENTS));
-      afterSequence = Math.min(afterSequence, member.getCursor(shard));
+    List<PageRequest.Part> parts = new ArrayList<>();
+    List<Subscription> members = new ArrayList<>(pageMembers);
+    members.sort(Comparator.comparingLong(member -> member.getCursor(shard)));
+    for (Subscription member : members) {
+      ReportSelection selection =
+          new ReportSelection(
+              fillFirms.addMissingFirms(member.getFirms(ReportTopic.FILLS)),
+              orderEventFirms.addMissingFirms(member.getFirms(ReportTopic.ORDER_EVENTS)));
+      if (parts.isEmpty() || !selection.equals(ReportSelection.EMPTY)) {
+        parts.add(new PageRequest.Part(member.getCursor(shard), selection));
+      }
     }
-    ReportSelection selection =
-        new ReportSelection(fillFirms.toFirmSet(), orderEventFirms.toFirmSet());
-    pageAgeTicks = 0;
-    new PageRequest(
-            shard, ++pageId, afterSequence, pageFactor * context.limits().pageBytes(), selection)
-        .send(connection);
+    return parts;
   }
 }

@@ -10,7 +10,7 @@
  *       subscription
  *   <tr><td>Lagging<td>Pages from the shard's history, shared with nearby cursors, and then the
  *       feed's reports that it has missed since. The leader fills the pages of all gateway loops
- *       from one scan.<td>The cursor reaches the feed
+ *       in one pass, each firm's from its own cursor.<td>The cursor reaches the feed
  *   <tr><td>Live<td>The leader's feed<td>The feed skips a range, or the client stops reading
  * </table>
  *

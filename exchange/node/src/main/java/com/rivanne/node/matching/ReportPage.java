@@ -1,30 +1,43 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.PageRequest;
-import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.cluster.shard.ReportRows;
 import com.rivanne.cluster.shard.ReportWriter;
-import com.rivanne.protocol.ExecutionReport;
 import com.rivanne.transport.Connection;
+import java.util.List;
 
-/** A request for past reports, and its answer so far. Used by one thread at a time. */
+/**
+ * A request for past reports, and the unsent part of its answer. A scan's worker may append while
+ * the event loop reads the request and the connection.
+ */
 final class ReportPage {
+  private static final int MAX_FULL_FRAMES = 8;
+  private static final int MIN_FRAME_FRACTION = 16;
+
   private final Connection connection;
   private final PageRequest request;
-  private final int maxBytes;
-  private final long firstScanNumber;
+  private final int maxFrameBytes;
   private final ReportWriter writer = new ReportWriter();
-  private final FeedFilter filter = new FeedFilter();
-  private long lastSequence;
+  private int remainingBytes;
+  private long sentSequence;
   private long scannedSequence;
+  private int scanCount;
 
-  ReportPage(Connection connection, PageRequest request, int maxBytes, long firstScanNumber) {
+  ReportPage(Connection connection, PageRequest request, int maxFrameBytes) {
     this.connection = connection;
     this.request = request;
-    this.maxBytes = Math.clamp(request.maxBytes(), 1, maxBytes);
-    this.firstScanNumber = firstScanNumber;
-    scannedSequence = request.afterSequence();
-    filter.addSelection(request.selection());
+    this.maxFrameBytes = maxFrameBytes;
+    remainingBytes = Math.clamp(request.maxBytes(), 1, MAX_FULL_FRAMES * maxFrameBytes);
+    sentSequence = request.getAfterSequence();
+    scannedSequence = sentSequence;
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  List<PageRequest.Part> getParts() {
+    return request.parts();
   }
 
   /** Returns the sequence after which the next scan must continue this page. */
@@ -32,41 +45,35 @@ final class ReportPage {
     return scannedSequence;
   }
 
+  /** Returns the number of scans that have included this page, whether or not they reached it. */
+  int getScanCount() {
+    return scanCount;
+  }
+
   /** Notes a scan that started at or before {@link #getScannedSequence}. */
   void recordScan(long endSequence) {
     scannedSequence = Math.max(scannedSequence, endSequence);
+    scanCount++;
   }
 
-  boolean hasAdvanced() {
-    return scannedSequence > request.afterSequence();
-  }
-
-  ReportSelection getSelection() {
-    return request.selection();
-  }
-
-  /** Returns the number of the first scan that started after the request had arrived. */
-  long getFirstScanNumber() {
-    return firstScanNumber;
-  }
-
-  /** Appends {@code report} if the request selects it, and returns whether it does. */
-  boolean offerReport(ExecutionReport report) {
-    if (!filter.isSelected(report.getFirm(), report.getKind())
-        || report.getSequence() <= scannedSequence) {
-      return false;
-    }
-    writer.appendReport(report);
-    lastSequence = report.getSequence();
-    return true;
+  /** Returns whether the scan must end, so that a frame can be sent. */
+  boolean appendReports(ReportRows rows) {
+    writer.appendReports(rows);
+    return writer.getByteCount() >= Math.min(maxFrameBytes, remainingBytes);
   }
 
   boolean isFull() {
-    return writer.getByteCount() >= maxBytes;
+    return writer.getByteCount() >= remainingBytes;
   }
 
-  /** A full page ends at its last report, however far the scan has continued. */
-  void sendPage() {
-    writer.sendPage(connection, request, isFull() ? lastSequence : scannedSequence);
+  /** Returns whether enough reports are buffered for a frame that does not end the page. */
+  boolean isFrameReady() {
+    return writer.getByteCount() >= maxFrameBytes / MIN_FRAME_FRACTION;
+  }
+
+  void sendFrame(boolean endsPage) {
+    remainingBytes -= writer.getByteCount();
+    writer.sendPageFrame(connection, request, sentSequence, scannedSequence, endsPage);
+    sentSequence = scannedSequence;
   }
 }

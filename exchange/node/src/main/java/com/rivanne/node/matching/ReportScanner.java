@@ -7,48 +7,51 @@ import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Serves a leader's pages of past reports. After a failover every gateway loop needs the same range
- * for other firms, so one scan fills all waiting pages that it passes. A page stays for the next
- * scans until it is full or has reached the head, so that they need not wait for a round trip. See
+ * for other firms, so consecutive scans, a <i>pass</i>, fill all waiting pages at once.
+ *
+ * <p>A pass never moves back: a page that arrives behind it waits for the next. A page stays in its
+ * pass until it is full or has reached the head, and sends frames on the way. So sessions that keep
+ * arriving cannot keep earlier ones from catching up. See
  * journal/decisions/gateway/shared-report-scans.md. Owned by the shard's event loop.
  */
 public final class ReportScanner {
-  private static final int MAX_PENDING_PAGES = 256;
-  // The oldest page waits for those that trail it by up to this many sequences. Once they have
-  // reached it, all advance together.
+  // Pages share a pass if they are within this many sequences. Others take turns, one scan each.
   private static final long MAX_JOIN_DISTANCE = 1 << 25;
-  // After this many scans a page waits for no other, and is sent with any progress.
-  private static final int MAX_SCANS_PER_PAGE = 32;
+  // A page sends a frame at least this often. If it is far from the head, that frame ends it, so
+  // that its gateway loop can serve other cursors.
+  private static final int MAX_SCANS_PER_FRAME = 32;
   private static final int PAUSE_PER_PASS_DURATION = 7;
   private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
   private final ShardHistory history;
-  private final int maxPageBytes;
-  // In order of arrival.
+  private final int maxFrameBytes;
+  // At most one for each connection. The one that has waited longest for a turn comes first.
   private final List<ReportPage> pendingPages = new ArrayList<>();
-  private long scanCount;
   // Of the scans since one last reached the head.
   private long passDurationNs;
   private boolean scanning;
   private boolean stopped;
 
-  public ReportScanner(EventLoop loop, ShardHistory history, int maxPageBytes) {
+  public ReportScanner(EventLoop loop, ShardHistory history, int maxFrameBytes) {
     this.loop = loop;
     this.history = history;
-    this.maxPageBytes = maxPageBytes;
+    this.maxFrameBytes = maxFrameBytes;
   }
 
   /**
-   * Sends a page, which is empty if too many are pending; the gateway then asks again. Feeds are
-   * flushed after every apply, so a page cannot overtake a feed frame.
+   * Sends a page in place of the connection's unfinished one. Feeds are flushed after every apply,
+   * so a page cannot overtake a feed frame.
    */
   public void readPage(Connection connection, PageRequest request) {
-    ReportPage page = new ReportPage(connection, request, maxPageBytes, scanCount);
-    if (!hasReports(page) || pendingPages.size() == MAX_PENDING_PAGES) {
-      page.sendPage();
+    pendingPages.removeIf(earlier -> earlier.getConnection().equals(connection));
+    ReportPage page = new ReportPage(connection, request, maxFrameBytes);
+    if (!hasReports(page)) {
+      page.sendFrame(/* endsPage= */ true);
       return;
     }
     pendingPages.add(page);
@@ -72,82 +75,92 @@ public final class ReportScanner {
       return;
     }
     for (ReportPage page : List.copyOf(pendingPages)) {
-      if (!hasReports(page)) {
-        answerPage(page);
+      if (!hasReports(page) || page.getConnection().isClosed()) {
+        finishPage(page);
       }
     }
     scanning = !pendingPages.isEmpty();
     if (!scanning) {
       return;
     }
-    long startSequence = selectStartSequence();
-    List<ReportPage> pages =
-        pendingPages.stream().filter(page -> page.getScannedSequence() >= startSequence).toList();
+    List<ReportPage> pages = selectPages(takeTurn());
+    long startSequence = findLowestSequence(pages);
+    long headSequence = history.getLastSequence();
     long startTimeNs = loop.getTimeNs();
-    scanCount++;
     history
         .getReader()
-        .readReports(
+        .scanReports(
             startSequence,
             new SharedScan(pages),
             endSequence -> {
               // After a stop, this can run on the event loop to which the shard has moved.
               if (!stopped) {
-                finishScan(pages, startSequence, endSequence, loop.getTimeNs() - startTimeNs);
+                passDurationNs += loop.getTimeNs() - startTimeNs;
+                finishScan(pages, startSequence, endSequence, endSequence >= headSequence);
               }
             });
   }
 
-  private long selectStartSequence() {
-    ReportPage oldest = pendingPages.getFirst();
-    long distance = isOverdue(oldest) ? 0 : MAX_JOIN_DISTANCE;
-    return pendingPages.stream()
-        .mapToLong(ReportPage::getScannedSequence)
-        .filter(sequence -> sequence >= oldest.getScannedSequence() - distance)
-        .min()
-        .orElseThrow();
+  /** Returns the pages near the one that has waited longest, and moves them behind all others. */
+  private List<ReportPage> takeTurn() {
+    long sequence = pendingPages.getFirst().getScannedSequence();
+    Predicate<ReportPage> isNear =
+        page -> Math.abs(page.getScannedSequence() - sequence) <= MAX_JOIN_DISTANCE;
+    List<ReportPage> nearby = pendingPages.stream().filter(isNear).toList();
+    pendingPages.removeIf(isNear);
+    pendingPages.addAll(nearby);
+    return nearby;
   }
 
+  /** Omits the pages behind a pass that has started. */
+  private static List<ReportPage> selectPages(List<ReportPage> nearby) {
+    List<ReportPage> started = nearby.stream().filter(page -> page.getScanCount() > 0).toList();
+    long startSequence = findLowestSequence(started.isEmpty() ? nearby : started);
+    return nearby.stream().filter(page -> page.getScannedSequence() >= startSequence).toList();
+  }
+
+  private static long findLowestSequence(List<ReportPage> pages) {
+    return pages.stream().mapToLong(ReportPage::getScannedSequence).min().orElseThrow();
+  }
+
+  /** The gateway's backlog has what the shard has added since the scan that reached the head. */
   private void finishScan(
-      List<ReportPage> pages, long startSequence, long endSequence, long durationNs) {
-    boolean isShared = pendingPages.size() > 1;
-    for (ReportPage page : pages) {
+      List<ReportPage> pages, long startSequence, long endSequence, boolean hasReachedHead) {
+    boolean isShared = pendingPages.size() > 1 || pages.getFirst().getParts().size() > 1;
+    for (ReportPage page : pages.stream().filter(pendingPages::contains).toList()) {
       page.recordScan(endSequence);
       boolean isStalled = page.getScannedSequence() == startSequence;
-      if (page.isFull()
-          || !hasReports(page)
-          || isStalled
-          || (page.hasAdvanced() && isOverdue(page))) {
-        answerPage(page);
+      boolean isFrameDue = page.getScanCount() % MAX_SCANS_PER_FRAME == 0;
+      if (hasReachedHead || isStalled || page.isFull() || (isFrameDue && isFarFromHead(page))) {
+        finishPage(page);
+      } else if (isFrameDue || page.isFrameReady()) {
+        page.sendFrame(/* endsPage= */ false);
       }
     }
-    passDurationNs += durationNs;
-    long pauseNs = endSequence >= history.getLastSequence() ? finishPass(isShared) : 0;
+    long pauseNs = hasReachedHead ? finishPass(isShared) : 0;
     scanning = pauseNs > 0 || !pendingPages.isEmpty();
     if (scanning) {
       loop.schedule(pauseNs, this::startNextScan);
     }
   }
 
+  private boolean isFarFromHead(ReportPage page) {
+    return history.getLastSequence() - page.getScannedSequence() > MAX_JOIN_DISTANCE;
+  }
+
   /**
    * Returns the pause after a pass that has reached the head. While sessions keep arriving, each
    * needs the latest seconds. The pause lets them share the next pass, and leaves CPU time to the
-   * event loops. A single reader gets none, and neither does a page that the last scan left.
+   * event loops. A single reader causes none.
    */
   private long finishPass(boolean isShared) {
     long pauseNs = Math.min(PAUSE_PER_PASS_DURATION * passDurationNs, MAX_PAUSE_NS);
     passDurationNs = 0;
-    boolean hasEarlierPage =
-        !pendingPages.isEmpty() && pendingPages.getFirst().getFirstScanNumber() < scanCount;
-    return isShared && !hasEarlierPage ? pauseNs : 0;
+    return isShared ? pauseNs : 0;
   }
 
-  private boolean isOverdue(ReportPage page) {
-    return scanCount - page.getFirstScanNumber() >= MAX_SCANS_PER_PAGE;
-  }
-
-  private void answerPage(ReportPage page) {
+  private void finishPage(ReportPage page) {
     pendingPages.remove(page);
-    page.sendPage();
+    page.sendFrame(/* endsPage= */ true);
   }
 }

@@ -1,46 +1,54 @@
 package com.rivanne.node.matching;
 
-import com.rivanne.cluster.shard.FeedFilter;
-import com.rivanne.history.ReportSink;
-import com.rivanne.protocol.ExecutionReport;
+import com.rivanne.cluster.shard.ReportRows;
+import com.rivanne.cluster.shard.ReportSelection;
+import com.rivanne.history.ReportTarget;
 import com.rivanne.protocol.ReportKind;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Fills several pages from one pass over a shard's history. Used by one thread at a time. */
-final class SharedScan implements ReportSink {
-  private final List<ReportPage> openPages;
-  private final FeedFilter unionFilter = new FeedFilter();
-  private long lastSequence;
-  private boolean hasFullPage;
-  private boolean finished;
+/**
+ * Fills several pages from one range of a shard's history, until one of them must send a frame.
+ * Used by one thread at a time.
+ */
+final class SharedScan implements ReportTarget {
+  private final List<ReportPage> pages;
+  private final ReportRows singleRow = new ReportRows();
+  // Built at the first report, and so by the worker unless the scan is short.
+  private @Nullable PageIndex fillIndex;
+  private @Nullable PageIndex orderEventIndex;
+  // Of the current report.
+  private int reportFirm;
+  private boolean isFill;
+  private boolean isFrameFull;
 
   SharedScan(List<ReportPage> pages) {
-    openPages = new ArrayList<>(pages);
-    pages.forEach(page -> unionFilter.addSelection(page.getSelection()));
+    this.pages = pages;
   }
 
   @Override
-  public boolean isSelected(int firm, ReportKind kind) {
-    return unionFilter.isSelected(firm, kind);
+  public @Nullable ReportRows beginReport(int firm, ReportKind kind) {
+    reportFirm = firm;
+    isFill = kind == ReportKind.FILL;
+    return getIndex().mightSelect(firm) ? singleRow : null;
   }
 
   @Override
-  public void onReport(ExecutionReport report) {
-    lastSequence = report.getSequence();
-    for (ReportPage page : openPages) {
-      hasFullPage |= page.offerReport(report) && page.isFull();
-    }
+  public void endReport(ReportRows rows) {
+    isFrameFull |= getIndex().appendReport(reportFirm, rows);
+    rows.clear();
   }
 
-  /** Closes full pages, between two events. Pages that it has not reached do not prolong a scan. */
   @Override
   public boolean isFull() {
-    if (hasFullPage) {
-      hasFullPage = false;
-      openPages.removeIf(ReportPage::isFull);
-      finished = openPages.stream().allMatch(page -> page.getScannedSequence() >= lastSequence);
+    return isFrameFull;
+  }
+
+  private PageIndex getIndex() {
+    if (fillIndex == null || orderEventIndex == null) {
+      fillIndex = new PageIndex(pages, ReportSelection::fillFirms);
+      orderEventIndex = new PageIndex(pages, ReportSelection::orderEventFirms);
     }
-    return finished;
+    return isFill ? fillIndex : orderEventIndex;
   }
 }
