@@ -25,3 +25,4 @@
 - [Value limits and credit limits valued an order differently](order-valuation.md)
 - [An exposure that had reached 2^60 units stayed there](saturated-exposure.md)
 - [Individual limits of many firms exceeded a frame](limits-exceed-a-frame.md)
+- [An auction above its reference price exceeded value and credit limits](limits-at-the-auction-price.md)

@@ -11,15 +11,10 @@ import static com.rivanne.protocol.Reason.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
-import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
-import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
 import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
-import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.codec.ClusterVersions;
-import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Limits;
@@ -225,38 +220,6 @@ class CreditBoundTest {
     }
 
     assertThat(venue.submitRequest(0, order)).isEqualTo(NONE);
-  }
-
-  @Test
-  @ExpectedToFail("A sell has no highest price; see journal/bugs/matching/order-valuation.md")
-  void shouldStayWithinTheLimitWhenAnAuctionEndsAboveItsReferencePrice() {
-    TestShard shard = venue.getShard(0);
-    venue.setGrossLimit(LIMIT, DEFAULT_CAP);
-    shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
-    venue.submitUntilFinal(0, createSell("a", LIMIT / 100, 100));
-    shard.submitRequest(createBuy("bid", LIMIT, 200).setFirm(2));
-
-    shard.applyCommand(new EndAuctions(List.of(shard.getStatus(0).auction().id())));
-
-    assertThat(venue.sumExposure(1).gross()).isLessThanOrEqualTo(LIMIT);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A sell has no highest price; see journal/bugs/matching/order-valuation.md",
-      withExceptions = AssertionError.class)
-  void shouldStayWithinTheValueLimitWhenAnAuctionEndsAboveItsReferencePrice() {
-    TestShard shard = venue.getShard(0);
-    shard.applyCommand(new SetFirmControl(FirmSet.of(1), FirmControl.MAX_ORDER_VALUE, LIMIT));
-    shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
-    shard.submitRequest(createSell("a", LIMIT / 100, 100));
-    shard.submitRequest(createBuy("bid", LIMIT, 200).setFirm(2));
-
-    shard.applyCommand(new EndAuctions(List.of(shard.getStatus(0).auction().id())));
-
-    assertThat(shard.takeReports())
-        .filteredOn(report -> report.getFirm() == 1)
-        .allMatch(report -> report.getPrice() * report.getQuantity() <= LIMIT);
   }
 
   @Test

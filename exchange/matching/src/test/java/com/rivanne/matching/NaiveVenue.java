@@ -1,5 +1,8 @@
 package com.rivanne.matching;
 
+import static com.rivanne.matching.NaiveMarket.isOutside;
+import static com.rivanne.matching.NaiveMarket.isPricedThrough;
+
 import com.rivanne.cluster.control.AuctionCommand;
 import com.rivanne.cluster.control.AuctionId;
 import com.rivanne.cluster.control.FirmControl;
@@ -186,11 +189,25 @@ final class NaiveVenue {
       return;
     }
     if (price != Prices.NONE) {
-      for (long volume = NaiveAuction.computeVolume(interests, price); volume > 0; ) {
+      long totalVolume = NaiveAuction.computeVolume(interests, price);
+      for (Side side : Side.values()) {
+        List<Order> exceeding =
+            NaiveAuction.selectOverLimit(
+                listByPriority(instrumentId, side),
+                price,
+                totalVolume,
+                terms -> getControl(terms, FirmControl.MAX_ORDER_VALUE));
+        if (!exceeding.isEmpty()) {
+          cancelOrders(exceeding::contains, CancelCause.UNFILLED);
+          endAuction(instrumentId);
+          return;
+        }
+      }
+      for (long volume = totalVolume; volume > 0; ) {
         volume -=
             executeTrade(
-                findFirstOrder(instrumentId, Side.BUY),
-                findFirstOrder(instrumentId, Side.SELL),
+                listByPriority(instrumentId, Side.BUY).getFirst(),
+                listByPriority(instrumentId, Side.SELL).getFirst(),
                 price);
         restingOrders.removeIf(order -> order.status != OrderStatus.LIVE);
       }
@@ -205,17 +222,8 @@ final class NaiveVenue {
     market.remainingSealCount = 0;
   }
 
-  private Order findFirstOrder(int instrumentId, Side side) {
-    long sign = side == Side.BUY ? -1 : 1;
-    return restingOrders.stream()
-        .filter(order -> order.key.instrumentId() == instrumentId && order.terms.getSide() == side)
-        .min(
-            Comparator.comparingLong(
-                order ->
-                    order.terms.getPrice() == Prices.NONE
-                        ? Long.MIN_VALUE
-                        : sign * order.terms.getPrice()))
-        .orElseThrow();
+  private List<Order> listByPriority(int instrumentId, Side side) {
+    return NaiveAuction.sortByPriority(restingOrders, instrumentId, side);
   }
 
   private static boolean isDayLimit(OrderRequest terms) {
@@ -442,18 +450,6 @@ final class NaiveVenue {
         .filter(resting -> resting.key.equals(originalKey))
         .findAny()
         .orElse(null);
-  }
-
-  private static boolean isOutside(long price, PriceBand band) {
-    return band != null
-        && band.referencePrice() != Prices.NONE
-        && Math.abs(price - band.referencePrice()) * 10_000
-            > band.referencePrice() * band.basisPoints();
-  }
-
-  private static boolean isPricedThrough(OrderRequest terms, PriceBand band) {
-    return isOutside(terms.getPrice(), band)
-        && (terms.getPrice() > band.referencePrice()) == (terms.getSide() == Side.BUY);
   }
 
   private List<Order> findCounterpartiesInBand(OrderRequest terms) {

@@ -344,7 +344,7 @@ class TradeBusterTest {
 
   @Test
   @ExpectedToFail(
-      value = "A bust is not checked against the credit limits",
+      value = "A bust is no order; see journal/bugs/matching/limits-at-the-auction-price.md",
       withExceptions = AssertionError.class)
   void shouldKeepTheNetExposureWithinItsLimitWhenAnOffsettingFillIsBusted() {
     shard.submitRequests(List.of(createSell("s1", 7, 100), createBuy("b1", 7, 100).setFirm(2)));

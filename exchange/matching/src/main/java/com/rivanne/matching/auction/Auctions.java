@@ -276,6 +276,7 @@ public final class Auctions {
     venue.writeTo(state);
     clock.writeDelays(state);
     markets.forEach(market -> state.writeByte(market.getNextPhase().ordinal()));
+    markets.forEach(market -> state.writeVarInt(market.getCreditWaitCount()));
     return writer -> writer.writeBytes(state);
   }
 
@@ -283,6 +284,7 @@ public final class Auctions {
     venue = VenueState.readFrom(reader);
     clock.restoreDelays(reader);
     markets.forEach(market -> market.setNextPhase(reader.readEnum(NextPhase.values())));
+    markets.forEach(market -> market.setCreditWaitCount(reader.readVarInt()));
   }
 
   private boolean hasVersion6Rules() {
