@@ -19,7 +19,7 @@ interface BlockEncoder {
     return switch (version) {
       case EventFormat.VARINT_VERSION -> new LegacyBlockEncoder();
       case EventFormat.PACKED_VERSION, EventFormat.EXTENDED_VERSION -> new LegacyEventRows();
-      default -> new EventRows();
+      default -> new EventRows(version);
     };
   }
 

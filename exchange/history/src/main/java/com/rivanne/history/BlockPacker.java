@@ -12,7 +12,7 @@ import com.rivanne.history.layout.HistoryLayout;
 import java.util.Arrays;
 
 /**
- * Packs {@link EventRows} into a block of version 4. {@link BlockUnpacker} is its inverse. A
+ * Packs {@link EventRows} into a block of version 4 or 5. {@link BlockUnpacker} is its inverse. A
  * thread's shards share one instance, which so stays in its cache.
  *
  * <p>Each pass is a short loop over arrays in local variables, which the compiler keeps in
@@ -50,7 +50,7 @@ import java.util.Arrays;
  *       is slow on CPUs without a fast {@code PEXT} instruction, such as AMD before Zen 3 and most
  *       ARM cores.
  *   <li>A key refers to its firm's previous one if it can. A numeric ID is a difference, and a text
- *       ID omits a shared prefix.
+ *       ID omits a shared prefix. Version 5 stores a UUID in 128 bits.
  * </ul>
  */
 final class BlockPacker {
@@ -328,10 +328,11 @@ final class BlockPacker {
 
   private ByteWriter drainColumns(EventRows rows) {
     block.clear();
-    int version = EventFormat.MASKED_VERSION | (rows.trailer.isEmpty() ? 0 : EventFormat.HAS_BUSTS);
+    int version = rows.getVersion() | (rows.trailer.isEmpty() ? 0 : EventFormat.HAS_BUSTS);
     EventFormat.writeHeader(block, version, rows.firstSequence, rows.earlierFillCount);
     int headCount = rows.getHeadCount();
-    KeyPacker.Keys keys = new KeyPacker.Keys(firms, ids, rows.ids);
+    KeyPacker.Keys keys =
+        new KeyPacker.Keys(firms, ids, rows.ids, rows.getVersion() >= EventFormat.UUID_VERSION);
     keyPacker.packPart(keys, 0, headCount, wordPacker, block);
     for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
       int slot = slotIndex * SLOT_WORDS;

@@ -28,8 +28,8 @@ final class EventDecoder {
   private EventDecoder(ByteReader payload) {
     block = payload;
     version = block.readByte() & ~EventFormat.HAS_BUSTS;
-    if (version < EventFormat.VARINT_VERSION || version > EventFormat.MASKED_VERSION) {
-      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.MASKED_VERSION);
+    if (version < EventFormat.VARINT_VERSION || version > EventFormat.UUID_VERSION) {
+      FileFormat.verifyVersion(EventLog.NAME, version, EventFormat.UUID_VERSION);
     }
     nextSequence = block.readVarLong();
     event.fillCount = block.readVarLong();
@@ -42,7 +42,8 @@ final class EventDecoder {
   static boolean mightUseId(byte[] payload, int firm, Predicate<ClientOrderId> condition) {
     EventDecoder decoder = new EventDecoder(payload);
     return switch (decoder.version) {
-      case EventFormat.MASKED_VERSION -> BlockUnpacker.listsId(decoder.block, firm, condition);
+      case EventFormat.MASKED_VERSION, EventFormat.UUID_VERSION ->
+          BlockUnpacker.listsId(decoder.block, firm, condition);
       case EventFormat.VARINT_VERSION -> true;
       default -> LegacyRequestFinder.listsId(decoder.block, firm, condition);
     };
@@ -55,7 +56,7 @@ final class EventDecoder {
   static void visitRequests(
       ByteReader payload, int firm, Predicate<ClientOrderId> condition, Predicate<Event> visitor) {
     EventDecoder decoder = new EventDecoder(payload);
-    if (decoder.version == EventFormat.MASKED_VERSION) {
+    if (decoder.version >= EventFormat.MASKED_VERSION) {
       BlockUnpacker.visitRequests(decoder.block, decoder.nextSequence, firm, condition, visitor);
       return;
     }
@@ -93,7 +94,8 @@ final class EventDecoder {
     if (body == null) {
       body =
           switch (version) {
-            case EventFormat.MASKED_VERSION -> BlockUnpacker.openBlock(block, nextSequence, event);
+            case EventFormat.MASKED_VERSION, EventFormat.UUID_VERSION ->
+                BlockUnpacker.openBlock(block, nextSequence, event);
             case EventFormat.VARINT_VERSION -> new LegacyBlockDecoder(block, event);
             default -> new LegacyBlockUnpacker(block, event);
           };

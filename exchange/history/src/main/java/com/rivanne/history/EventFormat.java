@@ -47,6 +47,8 @@ final class EventFormat {
   static final int EXTENDED_VERSION = 3;
   // Cluster version 5 writes these.
   static final int MASKED_VERSION = 4;
+  // Cluster version 6 writes these, which differ only in storing a UUID in 128 bits.
+  static final int UUID_VERSION = 5;
   // In the version byte of a block whose last column is followed by its busts or transfers.
   static final int HAS_BUSTS = 0x80;
 

@@ -61,6 +61,7 @@ final class EventRows implements BlockEncoder {
   long firstSequence;
   long earlierFillCount;
 
+  private final int version;
   // The offsets of the last rows.
   private int headRow;
   private int referenceRow;
@@ -72,11 +73,13 @@ final class EventRows implements BlockEncoder {
   private byte @Nullable [] packedBlock;
   private int packedRevision;
 
-  EventRows() {
-    this(INITIAL_ROW_COUNT);
+  /** {@code version} is at least {@link EventFormat#MASKED_VERSION}. */
+  EventRows(int version) {
+    this(version, INITIAL_ROW_COUNT);
   }
 
-  private EventRows(int rowCount) {
+  private EventRows(int version, int rowCount) {
+    this.version = version;
     words = new long[rowCount * ROW_WORDS];
     words[ORDER_SEQUENCE] = NO_SEQUENCE;
   }
@@ -84,7 +87,7 @@ final class EventRows implements BlockEncoder {
   /** Returns empty rows with room for a slightly larger block. */
   EventRows createSuccessor() {
     int rowCount = headCount + getReferenceCount();
-    return new EventRows(rowCount + rowCount / 16 + INITIAL_ROW_COUNT);
+    return new EventRows(version, rowCount + rowCount / 16 + INITIAL_ROW_COUNT);
   }
 
   int getHeadCount() {
@@ -102,7 +105,7 @@ final class EventRows implements BlockEncoder {
 
   @Override
   public int getVersion() {
-    return EventFormat.MASKED_VERSION;
+    return version;
   }
 
   @Override

@@ -91,6 +91,12 @@ final class HistoryKeys {
     risingIds.enableVersion5();
   }
 
+  /** As {@link #enableVersion5}. */
+  void enableVersion6() {
+    flushBuffer();
+    index.enableVersion6();
+  }
+
   /**
    * Returns a task that flushes the buffered keys, which any thread may run at any time, or none.
    * Nothing that an accessor has returned may be used afterwards.

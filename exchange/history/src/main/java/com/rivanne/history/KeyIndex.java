@@ -49,6 +49,7 @@ final class KeyIndex {
 
   private static final int MAX_PENDING_MERGE_COUNT = 8;
 
+  private final int shard;
   private final HistoryLayout layout;
   private final Workers workers;
   private final Directory directory;
@@ -77,12 +78,15 @@ final class KeyIndex {
   private boolean probed;
   private boolean backlogged;
   private boolean omissionEnabled;
+  // Of the next segment of level 0.
+  private int segmentVersion = IndexSegment.LEGACY_VERSION;
 
   // Only written, so that the compiler cannot remove the loads that preload.
   @SuppressWarnings("UnusedVariable")
   private long loadSink;
 
-  KeyIndex(HistoryLayout layout, Workers workers, Directory directory) {
+  KeyIndex(int shard, HistoryLayout layout, Workers workers, Directory directory) {
+    this.shard = shard;
     this.layout = layout;
     this.workers = workers;
     this.directory = directory;
@@ -110,8 +114,7 @@ final class KeyIndex {
         throw new CorruptDataException(
             fileName, "expected a segment that starts at table " + tableCount);
       }
-      IndexSegment segment = new IndexSegment(directory, layout, id);
-      segments.add(segment);
+      IndexSegment segment = addSegment(id);
       segment.loadFile();
       tableCount = id.firstTable() + segment.getTableCount();
       boolean isComplete = tableCount % (1L << layout.tablesPerSegmentLog2()) == 0;
@@ -196,6 +199,11 @@ final class KeyIndex {
   /** Starts to follow the rules of cluster version 2, under which most events have no entry. */
   void enableOmission() {
     omissionEnabled = true;
+  }
+
+  /** Starts to create the files of cluster version 6. A growing segment keeps its version. */
+  void enableVersion6() {
+    segmentVersion = IndexSegment.LATEST_VERSION;
   }
 
   /** Returns whether to start a new table at {@code openBlock}. */
@@ -295,7 +303,7 @@ final class KeyIndex {
    */
   void rotateTable(long nextBlock) {
     if (activeTableNumber % (1L << layout.tablesPerSegmentLog2()) == 0) {
-      segments.add(new IndexSegment(directory, layout, new SegmentId(activeTableNumber, 0)));
+      addSegment(new SegmentId(activeTableNumber, 0));
     }
     IndexSegment segment = segments.getLast();
     FullTable fullTable = new FullTable(activeTable);
@@ -365,7 +373,7 @@ final class KeyIndex {
             .toList();
     backlogged = groups.size() > MAX_PENDING_MERGE_COUNT;
     if (runningMerge == null && !groups.isEmpty()) {
-      runningMerge = new SegmentMerge(directory, layout, groups.getFirst());
+      runningMerge = new SegmentMerge(layout, groups.getFirst());
       continueMerge(runningMerge);
     }
   }
@@ -391,6 +399,11 @@ final class KeyIndex {
     if (runningMerge != null) {
       runningMerge.closeOutput();
     }
+  }
+
+  private IndexSegment addSegment(SegmentId id) {
+    segments.add(new IndexSegment(directory, layout, shard, id, segmentVersion));
+    return segments.getLast();
   }
 
   /** Closes {@code retired} once no queued search or snapshot can use them. */

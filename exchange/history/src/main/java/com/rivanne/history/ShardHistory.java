@@ -56,7 +56,7 @@ public final class ShardHistory {
     layout = config.layout();
     workers = new Workers(replica, loop);
     log = new EventLog(config, workers, directory);
-    KeyIndex index = new KeyIndex(layout, workers, directory);
+    KeyIndex index = new KeyIndex(shard, layout, workers, directory);
     spans = new SpanLog(layout, workers, directory);
     keys = new HistoryKeys(log, index, new RisingIds(log, spans), config.getKeyBufferCapacity());
     searches = new IdSearches(workers, log, keys, retryCache);
@@ -170,6 +170,15 @@ public final class ShardHistory {
   public void enableVersion5() {
     log.raiseBlockVersion(EventFormat.MASKED_VERSION);
     keys.enableVersion5();
+  }
+
+  /**
+   * Starts to write the blocks and index files of cluster version 6, which no snapshot records.
+   * Idempotent.
+   */
+  public void enableVersion6() {
+    log.raiseBlockVersion(EventFormat.UUID_VERSION);
+    keys.enableVersion6();
   }
 
   /** Gives the index its secret, unless it has one. Cluster version 4. */

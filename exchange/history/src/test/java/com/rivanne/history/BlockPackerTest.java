@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -23,8 +24,10 @@ import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Packs any events into a block of version 4. */
+/** Packs any events into a block of version 4 or 5. */
 @PropertyDefaults(tries = 100, shrinking = ShrinkingMode.OFF)
 class BlockPackerTest {
   @Property(seed = "1", tries = 1000)
@@ -116,7 +119,7 @@ class BlockPackerTest {
   @Test
   void shouldPackTheLargestBlock() {
     SplittableRandom random = new SplittableRandom(1);
-    EventRows rows = new EventRows();
+    EventRows rows = new EventRows(EventFormat.UUID_VERSION);
     rows.startBlock(1, 0);
     Event event = new Event();
     event.setType(EventType.REJECTED);
@@ -143,15 +146,39 @@ class BlockPackerTest {
   void shouldKeepTheBytesOfVersion4() {
     CRC32C checksum = new CRC32C();
     for (int seed = 0; seed < 100; seed++) {
-      checksum.update(packEvents(seed, _ -> {}));
+      checksum.update(packEvents(seed, EventFormat.MASKED_VERSION, /* hasUuids= */ false, _ -> {}));
     }
 
     assertThat(checksum.getValue()).isEqualTo(3_425_331_191L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 24, 26", "5, 16, 18"})
+  void shouldStoreAUuidIn128BitsFromVersion5On(int version, int minBytes, int maxBytes) {
+    SplittableRandom random = new SplittableRandom(1);
+    EventRows rows = new EventRows(version);
+    rows.startBlock(1, 0);
+    Event event = new Event();
+    event.setType(EventType.REJECTED);
+    event.setRejection(Reason.UNKNOWN_ORDER, /* namesEarlierDay= */ false);
+    while (event.sequence++ < OrderIndexes.OWN_COUNT) {
+      UUID uuid = new UUID(random.nextLong(), random.nextLong());
+      event.request.getClientOrderId().setText(uuid.toString().replace("-", ""));
+      rows.writeEvent(event);
+    }
+
+    assertThat(rows.copyBlock().length / OrderIndexes.OWN_COUNT).isBetween(minBytes, maxBytes);
+  }
+
   private static byte[] packEvents(long seed, Consumer<Event> listener) {
-    EventRows rows = new EventRows();
-    RandomEvents events = new RandomEvents(seed, listener.andThen(rows::writeEvent));
+    int version = seed % 3 == 0 ? EventFormat.MASKED_VERSION : EventFormat.UUID_VERSION;
+    return packEvents(seed, version, /* hasUuids= */ seed % 2 == 0, listener);
+  }
+
+  private static byte[] packEvents(
+      long seed, int version, boolean hasUuids, Consumer<Event> listener) {
+    EventRows rows = new EventRows(version);
+    RandomEvents events = new RandomEvents(seed, hasUuids, listener.andThen(rows::writeEvent));
     rows.startBlock(events.firstSequence, 0);
     events.generateBlock();
     return rows.copyBlock();

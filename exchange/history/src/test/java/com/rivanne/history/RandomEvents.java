@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.history.column.RandomUuids;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
@@ -25,6 +26,7 @@ final class RandomEvents {
 
   private final RandomGenerator random;
   private final Consumer<Event> sink;
+  private final RandomUuids uuids;
   private final Event event = new Event();
   private final List<Order> orders = new ArrayList<>();
   private final int anomalyPeriod;
@@ -41,7 +43,8 @@ final class RandomEvents {
     long remainder;
   }
 
-  RandomEvents(long seed, Consumer<Event> sink) {
+  RandomEvents(long seed, boolean hasUuids, Consumer<Event> sink) {
+    uuids = hasUuids ? new RandomUuids(seed) : null;
     random = new SplittableRandom(seed);
     this.sink = sink;
     firstSequence = 5000 + (random.nextLong() >>> random.nextInt(20, 64));
@@ -239,6 +242,9 @@ final class RandomEvents {
   }
 
   private ClientOrderId createId() {
+    if (uuids != null && random.nextBoolean()) {
+      return uuids.createId();
+    }
     return switch (isAnomaly() ? random.nextInt(4) : -1) {
       case 0 -> ClientOrderId.of(Math.max(1, random.nextLong() >>> random.nextInt(1, 64)));
       case 1 -> ClientOrderId.of((1L << 29) + random.nextInt(-2, 3) + 100);

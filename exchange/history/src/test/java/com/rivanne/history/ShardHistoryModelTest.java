@@ -8,6 +8,7 @@ import com.rivanne.cluster.history.FillSelection;
 import com.rivanne.cluster.history.FillsPage;
 import com.rivanne.cluster.history.FillsRequest;
 import com.rivanne.codec.ByteReader;
+import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.HistoryModel.RequestKey;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderIds;
@@ -22,6 +23,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 
 /** Compares a history with {@link HistoryModel} under random task orders, snapshots and crashes. */
 @PropertyDefaults(tries = 15, shrinking = ShrinkingMode.OFF)
@@ -83,6 +85,8 @@ class ShardHistoryModelTest {
         follower.history.enableVersion2();
       } else if (index == 2 * VERSION_1_STEP_COUNT) {
         follower.history.enableVersion5();
+      } else if (index == 3 * VERSION_1_STEP_COUNT) {
+        follower.history.enableVersion6();
       }
       follower.history.setEpoch(model.steps.get(index).epoch());
       model.steps.get(index).calls().forEach(call -> call.accept(follower.history));
@@ -94,6 +98,17 @@ class ShardHistoryModelTest {
       replica.saveSnapshot();
     }
     assertThat(follower.readFilesAsHex()).isEqualTo(leader.readFilesAsHex());
+  }
+
+  /** A replica that replays old entries must write what its peers have stored. */
+  @Test
+  void shouldKeepTheFilesOfClusterVersion5() {
+    TestReplica replica = new TestReplica(HistoryConfig.SMALL, 1, ClusterVersions.V5);
+    new HistoryModel(1, STEP_COUNT).steps.forEach(step -> step.applyTo(replica));
+    replica.runAllTasks();
+    replica.saveSnapshot();
+
+    assertThat(replica.readFilesAsHex().toString().hashCode()).isEqualTo(103_545_522);
   }
 
   @Property(seed = "3")
@@ -175,6 +190,9 @@ class ShardHistoryModelTest {
       }
       if (index >= 2 * VERSION_1_STEP_COUNT) {
         replica.history.enableVersion5();
+      }
+      if (index >= 3 * VERSION_1_STEP_COUNT) {
+        replica.history.enableVersion6();
       }
       model.steps.get(index).applyTo(replica);
       replica.history.getRequests().finishRequest(model.steps.get(index).request());

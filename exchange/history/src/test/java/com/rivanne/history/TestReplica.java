@@ -178,6 +178,9 @@ final class TestReplica extends FollowerReplica {
     if (clusterVersion >= ClusterVersions.V5) {
       history.enableVersion5();
     }
+    if (clusterVersion >= ClusterVersions.V6) {
+      history.enableVersion6();
+    }
   }
 
   @Override

@@ -70,6 +70,7 @@ final class ShardComponents {
       history.enableVersion5();
     }
     if (rules.hasVersion6Rules()) {
+      history.enableVersion6();
       auctions.enableVersion6(days::getSchedule);
       days.enableVersion6();
       commands.getChanges().enableVersion6();

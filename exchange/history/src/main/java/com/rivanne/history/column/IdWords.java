@@ -93,6 +93,11 @@ public final class IdWords {
     return maxLength;
   }
 
+  /** See {@link UuidCodec#parseText}. */
+  int parseUuid(long word, UuidCodec uuids) {
+    return uuids.parseText(texts, getOffset(word), getLength(word));
+  }
+
   void writeSuffix(long word, int prefixLength, ByteWriter target) {
     writeCharacters(texts, getOffset(word), prefixLength, getLength(word), target);
   }

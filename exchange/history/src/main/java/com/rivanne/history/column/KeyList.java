@@ -17,6 +17,7 @@ import org.agrona.collections.LongArrayList;
  * <p>A key is a <i>repeat</i> if it refers to an earlier key of its firm, and otherwise a
  * <i>first</i>. A number is stored as its difference from that key's, or from {@code baseNumber}.
  * Text omits the prefix that it shares with that key's, or with that of the part's previous first.
+ * From version 5 of a block on, it has the characters of a {@link UuidCodec} if those are fewer.
  */
 public final class KeyList {
   static final long TEXT_FLAG = 1L << 32;
@@ -31,6 +32,8 @@ public final class KeyList {
 
   // The value of a text has the lengths of its suffix and, above that, its prefix.
   static final int LENGTH_BITS = 6;
+  // A UUID has its tag plus this in place of the prefix's length.
+  static final int FIRST_UUID_CODE = (1 << LENGTH_BITS) - UuidCodec.TAG_COUNT;
 
   private static final int MAX_PART_COUNT = 2;
   // A text's location has the sign bit, the index of the key with its prefix, its column of
@@ -49,6 +52,8 @@ public final class KeyList {
   // For each part, those of the firsts and then those of the repeats.
   private final SuffixReader[] suffixes = new SuffixReader[2 * MAX_PART_COUNT];
   private final byte[] text = new byte[ClientOrderId.MAX_LENGTH + Long.BYTES];
+  private final UuidCodec uuids = new UuidCodec();
+  private final ClientOrderId uuid = new ClientOrderId();
   // The ordinal and the ID of each first of one firm.
   private final LongArrayList firmFirsts = new LongArrayList();
   private final IntArrayList firmIndexes = new IntArrayList();
@@ -134,7 +139,7 @@ public final class KeyList {
       long first = firsts.getWord(ordinal);
       if ((int) first == firm) {
         long id = decodeFirst(first, wideCount, location);
-        if (id < MAX_TEXT_LOCATION && getPrefixLength(id) > 0) {
+        if (id < MAX_TEXT_LOCATION && getPrefixLength(id) > 0 && !isUuid(id)) {
           return false;
         }
         firmFirsts.addLong(ordinal);
@@ -272,6 +277,9 @@ public final class KeyList {
   /** Assembles a text from its end, through the keys with its prefix, and returns its word. */
   private long storeText(int index) {
     long id = ids[index];
+    if (isUuid(id)) {
+      return storeUuid(index);
+    }
     int length = getPrefixLength(id) + ((int) id & LENGTH_MASK);
     int missingLength = length;
     while (missingLength > 0 && id < MAX_TEXT_LOCATION) {
@@ -281,12 +289,30 @@ public final class KeyList {
             (int) id >>> OFFSET_SHIFT, text, prefixLength, missingLength - prefixLength);
         missingLength = prefixLength;
       }
-      id = ids[(char) (id >>> PREFIX_INDEX_SHIFT)];
+      int prefixIndex = (char) (id >>> PREFIX_INDEX_SHIFT);
+      id =
+          missingLength > 0 && isUuid(ids[prefixIndex]) ? storeUuid(prefixIndex) : ids[prefixIndex];
     }
     long prefixWord = missingLength == 0 ? IdWords.EMPTY : id;
     ids[index] =
         words.storeText(prefixWord, missingLength, text, missingLength, length - missingLength);
     return ids[index];
+  }
+
+  private long storeUuid(int index) {
+    long location = ids[index];
+    uuids.readCharacters(
+        getPrefixLength(location) - FIRST_UUID_CODE,
+        suffixes[(byte) (location >>> COLUMN_SHIFT)].getCharacters(),
+        (int) location >>> OFFSET_SHIFT,
+        uuid);
+    ids[index] = words.storeId(uuid);
+    return ids[index];
+  }
+
+  /** Returns whether {@code id} is the location of a text in the encoding of {@link UuidCodec}. */
+  private static boolean isUuid(long id) {
+    return id < MAX_TEXT_LOCATION && getPrefixLength(id) >= FIRST_UUID_CODE;
   }
 
   private static int getPrefixLength(long location) {

@@ -19,6 +19,7 @@ public final class KeyPacker {
   private final long[] highBits;
   private final WordColumn characterWords;
   private final ByteWriter characters = new ByteWriter();
+  private final UuidCodec uuids = new UuidCodec();
 
   /** {@code capacity} is the most keys in a list. */
   public KeyPacker(int capacity) {
@@ -28,8 +29,12 @@ public final class KeyPacker {
     characterWords = new WordColumn(capacity * ClientOrderId.TEXT_WORD_COUNT);
   }
 
-  /** The keys of one list. Each of {@code ids} is a word of {@code words}. */
-  public record Keys(int[] firms, long[] ids, IdWords words) {}
+  /**
+   * The keys of one list. Each of {@code ids} is a word of {@code words}.
+   *
+   * @param packsUuids whether texts may have the encoding of {@link UuidCodec}
+   */
+  public record Keys(int[] firms, long[] ids, IdWords words, boolean packsUuids) {}
 
   /** Appends the keys from {@code start} up to {@code end}. The first part starts at 0. */
   public void packPart(Keys keys, int start, int end, WordPacker packer, ByteWriter target) {
@@ -100,7 +105,7 @@ public final class KeyPacker {
       long word = Integer.toUnsignedLong(firms[index]);
       long value = WordPacker.encodeSigned(id - baseNumber);
       if (id <= 0) {
-        value = addText(id, previousText, keys.words);
+        value = addText(id, previousText, keys);
         previousText = id;
         word |= KeyList.TEXT_FLAG;
       } else {
@@ -131,15 +136,24 @@ public final class KeyPacker {
               ? word | (WordPacker.encodeSigned(id - ids[earlierIndex]) << KeyList.VALUE_SHIFT)
               : word
                   | KeyList.TEXT_FLAG
-                  | (addText(id, ids[earlierIndex], keys.words) << KeyList.VALUE_SHIFT);
+                  | (addText(id, ids[earlierIndex], keys) << KeyList.VALUE_SHIFT);
     }
   }
 
   /** Returns the lengths of the prefix and the suffix. */
-  private long addText(long id, long prefixId, IdWords words) {
-    int prefixLength = words.getPrefixLength(id, prefixId);
-    words.writeSuffix(id, prefixLength, characters);
-    return ((long) prefixLength << KeyList.LENGTH_BITS) | (IdWords.getLength(id) - prefixLength);
+  private long addText(long id, long prefixId, Keys keys) {
+    int prefixLength = keys.words.getPrefixLength(id, prefixId);
+    int suffixLength = IdWords.getLength(id) - prefixLength;
+    int form =
+        keys.packsUuids && suffixLength > UuidCodec.CHARACTER_COUNT
+            ? keys.words.parseUuid(id, uuids)
+            : UuidCodec.NO_FORM;
+    if (form != UuidCodec.NO_FORM) {
+      long code = (long) KeyList.FIRST_UUID_CODE + uuids.writeCharacters(form, characters);
+      return (code << KeyList.LENGTH_BITS) | UuidCodec.CHARACTER_COUNT;
+    }
+    keys.words.writeSuffix(id, prefixLength, characters);
+    return ((long) prefixLength << KeyList.LENGTH_BITS) | suffixLength;
   }
 
   private void drainCharacters(WordPacker packer, ByteWriter target) {

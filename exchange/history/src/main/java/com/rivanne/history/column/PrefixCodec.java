@@ -45,7 +45,10 @@ public final class PrefixCodec {
     }
     int length = id.getTextLength();
     int prefixLength = Math.min(length, countEqualCharacters(id, base, baseOffset));
-    if (length - prefixLength >= UuidCodec.BYTE_COUNT && uuids.tryWriteId(id, UUID, target)) {
+    int form = length - prefixLength < UuidCodec.BYTE_COUNT ? UuidCodec.NO_FORM : uuids.parseId(id);
+    if (form != UuidCodec.NO_FORM) {
+      target.writeByte(UUID + form);
+      uuids.writeBytes(target);
       return;
     }
     if (prefixLength < MIN_PREFIX_LENGTH) {

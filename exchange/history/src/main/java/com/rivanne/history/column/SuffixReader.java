@@ -24,7 +24,8 @@ final class SuffixReader {
     System.arraycopy(getCharacters(), start, target, targetOffset, length);
   }
 
-  private byte[] getCharacters() {
+  /** The array has at least eight bytes after the last character. */
+  byte[] getCharacters() {
     if (packedColumn.hasRemaining()) {
       decodeColumn();
     }

@@ -17,6 +17,7 @@ public final class TableReader {
   private final int firstIdColumn;
   private final ColumnReader[] columns;
   private final byte[] text = new byte[ClientOrderId.MAX_LENGTH];
+  private final UuidCodec uuids = new UuidCodec();
   private ByteReader suffixes = new ByteReader();
   private int groupRowCount = TableWriter.ROWS_PER_GROUP;
 
@@ -52,6 +53,12 @@ public final class TableReader {
       return target.setNumber(readValue(firstIdColumn + NUMBER));
     }
     long prefixLength = readValue(firstIdColumn + PREFIX_LENGTH);
+    long form = prefixLength - TableWriter.FIRST_UUID_CODE;
+    if (form >= 0 && form < UuidCodec.FORM_COUNT) {
+      uuids.readId((int) form, suffixes, target);
+      target.copyTextBytes(text, 0);
+      return target;
+    }
     if (prefixLength < 0 || prefixLength > textLength || textLength > text.length) {
       throw new MalformedDataException(
           "ID of length " + textLength + " has a prefix of length " + prefixLength);

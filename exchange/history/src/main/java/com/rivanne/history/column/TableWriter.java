@@ -13,10 +13,13 @@ import java.util.Arrays;
  * group = column* textLengths:column numbers:column prefixLengths:column byteCount:varint suffixes
  * </pre>
  *
- * <p>A text ID omits the prefix that it shares with the previous one.
+ * <p>A text ID omits the prefix that it shares with the previous one. If a {@link UuidCodec} is
+ * shorter, the suffix is its bytes, and the prefix length is its form plus {@link
+ * #FIRST_UUID_CODE}.
  */
 public final class TableWriter {
   static final int ROWS_PER_GROUP = 1024;
+  static final int FIRST_UUID_CODE = ClientOrderId.MAX_LENGTH + 1;
 
   private final ByteWriter target;
   private final ColumnWriter[] columns;
@@ -26,6 +29,7 @@ public final class TableWriter {
   private final ByteWriter suffixes = new ByteWriter();
   private final byte[] previousText = new byte[ClientOrderId.MAX_LENGTH];
   private final ColumnPacker packer = new ColumnPacker();
+  private final UuidCodec uuids = new UuidCodec();
   private int groupRowCount;
 
   public TableWriter(ByteWriter target, int columnCount) {
@@ -54,8 +58,14 @@ public final class TableWriter {
     byte[] text = id.getTextBytes();
     int mismatch = Arrays.mismatch(text, 0, length, previousText, 0, length);
     int prefixLength = mismatch < 0 ? length : mismatch;
-    prefixLengths.addValue(prefixLength);
-    suffixes.writeBytes(text, prefixLength, length - prefixLength);
+    int form = length - prefixLength > UuidCodec.BYTE_COUNT ? uuids.parseId(id) : UuidCodec.NO_FORM;
+    if (form == UuidCodec.NO_FORM) {
+      prefixLengths.addValue(prefixLength);
+      suffixes.writeBytes(text, prefixLength, length - prefixLength);
+    } else {
+      prefixLengths.addValue((long) FIRST_UUID_CODE + form);
+      uuids.writeBytes(suffixes);
+    }
     System.arraycopy(text, 0, previousText, 0, length);
   }
 

@@ -8,41 +8,41 @@ import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.FileFormat;
 import com.rivanne.storage.ReadMode;
 import com.rivanne.storage.StorageFile;
-import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
 
 /**
  * An immutable sorted run of entries in a segment's file: checksummed pages and then a trailer. The
  * leading bits of a hash are the number of its page, so a lookup reads exactly one page.
  *
- * <p>An entry is one varint: the difference from the previous hash, followed by {@code blockBits}
- * bits that count blocks from {@code firstBlock}.
- *
  * @param pageOffsets file position of each page, and then of the trailer
- * @param pageChecksums the checksum of each page, which only memory ties to its position. It
- *     reveals a valid page that the disk wrote over another.
+ * @param pageChecksums the checksum of each page. It reveals a valid page that the disk has written
+ *     over another since the start, which a {@link LegacyRunFormat} would accept.
  */
-record IndexRun(long firstBlock, long endBlock, int[] pageOffsets, int[] pageChecksums) {
+record IndexRun(
+    RunFormat format, long firstBlock, long endBlock, int[] pageOffsets, int[] pageChecksums) {
   static final int MAX_PAGES_PER_READ = 256;
 
-  IndexRun(long firstBlock, long endBlock, int[] pageOffsets) {
-    this(firstBlock, endBlock, pageOffsets, new int[pageOffsets.length - 1]);
+  IndexRun(RunFormat format, long firstBlock, long endBlock, int[] pageOffsets) {
+    this(format, firstBlock, endBlock, pageOffsets, new int[pageOffsets.length - 1]);
   }
 
   /** Reads the trailer of the run that ends at {@code endPosition}. */
-  static IndexRun readTrailer(StorageFile file, long endPosition, int pageCountLog2) {
+  static IndexRun readTrailer(
+      StorageFile file, RunFormat format, long endPosition, int pageCountLog2) {
     int[] pageOffsets = new int[(1 << pageCountLog2) + 1];
     int length = 2 * Long.BYTES + pageOffsets.length * Integer.BYTES + Checksums.BYTES;
     if (endPosition - length < FileFormat.HEADER_BYTES) {
       throw new CorruptDataException(file.getName(), "no run ends at position " + endPosition);
     }
+    long position = endPosition - length;
     ByteReader trailer =
-        verifyChecksum(file, file.readBytes(endPosition - length, length), 0, length);
+        verifyChecksum(file, format, file.readBytes(position, length), 0, length, position);
     long firstBlock = trailer.readLong();
     long endBlock = trailer.readLong();
     for (int page = 0; page < pageOffsets.length; page++) {
       pageOffsets[page] = trailer.readInt();
     }
-    return new IndexRun(firstBlock, endBlock, pageOffsets);
+    return new IndexRun(format, firstBlock, endBlock, pageOffsets);
   }
 
   /**
@@ -87,15 +87,9 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets, int[] pageChe
   /** Passes the entries of {@code pageCount} pages to {@code visitor}, in order. */
   void readPages(StorageFile file, int firstPage, int pageCount, EntryVisitor visitor) {
     byte[] bytes = readPageBytes(file, ReadMode.BLOCKING, firstPage, pageCount);
-    int blockBits = getBlockBits();
     for (int page = firstPage; page < firstPage + pageCount; page++) {
       ByteReader reader = verifyPage(file, bytes, firstPage, page);
-      long hash = getLowestHash(page);
-      while (reader.hasRemaining()) {
-        long code = reader.readVarLong();
-        hash += code >>> blockBits;
-        visitor.visitEntry(hash, getBlock(code, blockBits));
-      }
+      format.readPage(this, reader, getLowestHash(page), getLowestHash(page + 1) - 1, visitor);
     }
   }
 
@@ -103,28 +97,16 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets, int[] pageChe
   long[] findBlocks(StorageFile file, ReadMode mode, long hash) {
     int page = getPage(hash);
     ByteReader reader = verifyPage(file, readPageBytes(file, mode, page, 1), page, page);
-    int blockBits = getBlockBits();
-    long[] blocks = {};
-    for (long distance = hash - getLowestHash(page); distance >= 0 && reader.hasRemaining(); ) {
-      long code = reader.readVarLong();
-      distance -= code >>> blockBits;
-      if (distance == 0) {
-        blocks = Arrays.copyOf(blocks, blocks.length + 1);
-        blocks[blocks.length - 1] = getBlock(code, blockBits);
-      }
-    }
-    return blocks;
-  }
-
-  private long getBlock(long code, int blockBits) {
-    return firstBlock + (code & ((1L << blockBits) - 1));
+    LongArrayList blocks = new LongArrayList();
+    format.readPage(this, reader, hash, hash, (_, block) -> blocks.addLong(block));
+    return blocks.toLongArray();
   }
 
   /** Returns the entries of {@code page} in {@code bytes}, which start at {@code firstPage}. */
   private ByteReader verifyPage(StorageFile file, byte[] bytes, int firstPage, int page) {
     int offset = pageOffsets[page] - pageOffsets[firstPage];
-    ByteReader reader =
-        verifyChecksum(file, bytes, offset, pageOffsets[page + 1] - pageOffsets[page]);
+    int length = pageOffsets[page + 1] - pageOffsets[page];
+    ByteReader reader = verifyChecksum(file, format, bytes, offset, length, pageOffsets[page]);
     if (getStoredChecksum(bytes, firstPage, page) != pageChecksums[page]) {
       throw new CorruptDataException(
           file.getName(), "the page at position " + pageOffsets[page] + " is misplaced");
@@ -145,16 +127,21 @@ record IndexRun(long firstBlock, long endBlock, int[] pageOffsets, int[] pageChe
         bytes, pageOffsets[page + 1] - pageOffsets[firstPage] - Checksums.BYTES);
   }
 
-  private int getPageShift() {
+  /** Returns the number of hash bits that vary within a page. */
+  int getPageShift() {
     return KeyHasher.HASH_BITS - Integer.numberOfTrailingZeros(getPageCount());
   }
 
-  private static ByteReader verifyChecksum(StorageFile file, byte[] bytes, int offset, int length) {
-    if (!Checksums.endsWithChecksum(bytes, offset, length)) {
+  private static ByteReader verifyChecksum(
+      StorageFile file, RunFormat format, byte[] bytes, int offset, int length, long position) {
+    int contentLength = length - Checksums.BYTES;
+    if (contentLength < 0
+        || format.computeChecksum(bytes, offset, contentLength, position)
+            != LittleEndian.getInt(bytes, offset + contentLength)) {
       throw new CorruptDataException(
           file.getName(), "checksum mismatch in an index run, in a part of " + length + " bytes");
     }
-    return new ByteReader(bytes, offset, length - Checksums.BYTES);
+    return new ByteReader(bytes, offset, contentLength);
   }
 
   @FunctionalInterface

@@ -22,10 +22,16 @@ import org.jspecify.annotations.Nullable;
  * <p>One worker at a time writes. Any thread may probe the filter, and any worker may read.
  */
 public final class IndexSegment {
-  private static final FileFormat FORMAT = new FileFormat("RVID", 1);
+  /** The file version of cluster versions 1 to 5. */
+  public static final int LEGACY_VERSION = 1;
+
+  public static final int LATEST_VERSION = 2;
+
+  private static final String MAGIC = "RVID";
 
   private final Directory directory;
   private final HistoryLayout layout;
+  private final int shard;
   private final SegmentId id;
   // For each run of level 0. A filter is published before its run.
   private final List<RunFilter> runFilters = new CopyOnWriteArrayList<>();
@@ -35,9 +41,17 @@ public final class IndexSegment {
   private volatile @Nullable StorageFile file;
   private @Nullable PacedAppender appender;
   private long syncedLength;
+  private int version;
 
-  /** Creates an empty segment without touching the disk. */
-  public IndexSegment(Directory directory, HistoryLayout layout, SegmentId id) {
+  /**
+   * Creates an empty segment without touching the disk.
+   *
+   * @param version that of a new file, which {@link #loadFile} replaces
+   */
+  public IndexSegment(
+      Directory directory, HistoryLayout layout, int shard, SegmentId id, int version) {
+    this.shard = shard;
+    this.version = version;
     this.directory = directory;
     this.layout = layout;
     this.id = id;
@@ -141,13 +155,17 @@ public final class IndexSegment {
     file = opened;
     appender = new PacedAppender(opened);
     syncedLength = opened.getLength();
-    FORMAT.verifyHeader(opened);
+    version = new FileFormat(MAGIC, LATEST_VERSION).readVersion(opened);
+    if (version != LEGACY_VERSION) {
+      FileFormat.verifyVersion(id.getFileName(), version, LATEST_VERSION);
+    }
 
     List<IndexRun> loadedRuns = new ArrayList<>();
     for (long end = syncedLength;
         end > FileFormat.HEADER_BYTES;
         end = loadedRuns.getFirst().pageOffsets()[0]) {
-      loadedRuns.addFirst(IndexRun.readTrailer(opened, end, layout.getPageCountLog2(id.level())));
+      loadedRuns.addFirst(
+          IndexRun.readTrailer(opened, createFormat(), end, layout.getPageCountLog2(id.level())));
     }
     for (IndexRun run : loadedRuns) {
       run.loadPageChecksums(opened);
@@ -203,6 +221,11 @@ public final class IndexSegment {
     }
   }
 
+  /** Returns an empty segment of the same index, whose file will have this one's version. */
+  IndexSegment createSibling(SegmentId siblingId) {
+    return new IndexSegment(directory, layout, shard, siblingId, version);
+  }
+
   List<IndexRun> getRuns() {
     return runs;
   }
@@ -215,16 +238,23 @@ public final class IndexSegment {
     if (appender == null) {
       StorageFile created = directory.createFile(id.getFileName());
       file = created;
-      FORMAT.writeHeader(created);
+      new FileFormat(MAGIC, version).writeHeader(created);
       appender = new PacedAppender(created);
     }
-    return new RunWriter(appender, firstBlock, endBlock, layout.getPageCountLog2(id.level()));
+    return new RunWriter(
+        appender, createFormat(), firstBlock, endBlock, layout.getPageCountLog2(id.level()));
   }
 
   void publishRun(RunWriter writer) {
     List<IndexRun> extended = new ArrayList<>(runs);
     extended.add(writer.finishRun());
     runs = List.copyOf(extended);
+  }
+
+  private RunFormat createFormat() {
+    return version == LEGACY_VERSION
+        ? new LegacyRunFormat()
+        : new PackedRunFormat(shard, id, layout.idsPerPageLog2());
   }
 
   private static int getIdCountLog2(HistoryLayout layout, int level) {

@@ -1,8 +1,8 @@
 package com.rivanne.history.index;
 
 import com.rivanne.codec.ByteWriter;
-import com.rivanne.storage.Checksums;
 import com.rivanne.storage.PacedAppender;
+import java.util.Arrays;
 
 /** Appends one {@link IndexRun} to a file. Not thread-safe. */
 final class RunWriter {
@@ -11,11 +11,13 @@ final class RunWriter {
   private final PacedAppender appender;
   private final IndexRun run;
   private final ByteWriter buffer = new ByteWriter();
+  private long[] pageEntries = {};
   private int nextPage;
 
-  RunWriter(PacedAppender appender, long firstBlock, long endBlock, int pageCountLog2) {
+  RunWriter(
+      PacedAppender appender, RunFormat format, long firstBlock, long endBlock, int pageCountLog2) {
     this.appender = appender;
-    run = new IndexRun(firstBlock, endBlock, new int[(1 << pageCountLog2) + 1]);
+    run = new IndexRun(format, firstBlock, endBlock, new int[(1 << pageCountLog2) + 1]);
     run.pageOffsets()[0] = Math.toIntExact(appender.getLength());
   }
 
@@ -46,35 +48,48 @@ final class RunWriter {
           "wrote " + nextPage + " pages, expected " + run.getPageCount());
     }
     run.writeTrailer(buffer);
-    Checksums.appendChecksum(buffer);
+    appendChecksum(0);
     flushBuffer();
     return run;
   }
 
   /** Encodes the next page from {@code firstIndex}, and returns the index after its last entry. */
   private int encodePage(EntryList entries, int firstIndex) {
-    int pageStart = buffer.getLength();
     int blockBits = run.getBlockBits();
-    long previousHash = run.getLowestHash(nextPage);
-    int index = firstIndex;
+    long lowestHash = run.getLowestHash(nextPage);
     long endHash = run.getLowestHash(nextPage + 1);
-    for (; index < entries.getCount(); index++) {
-      long hash = entries.getHash(index);
-      if (hash >= endHash || hash < previousHash) {
+    long previousEntry = -1;
+    int count = 0;
+    int index = firstIndex;
+    for (; index < entries.getCount() && entries.getHash(index) < endHash; index++) {
+      long entry =
+          ((entries.getHash(index) - lowestHash) << blockBits)
+              | (entries.getBlock(index) - run.firstBlock());
+      if (entry < Math.max(0, previousEntry)) {
         break;
       }
-      long block = entries.getBlock(index);
-      if (index > firstIndex && hash == previousHash && block == entries.getBlock(index - 1)) {
-        continue;
+      if (count == pageEntries.length) {
+        pageEntries = Arrays.copyOf(pageEntries, 2 * count + 1);
       }
-      buffer.writeVarLong(((hash - previousHash) << blockBits) | (block - run.firstBlock()));
-      previousHash = hash;
+      pageEntries[count] = entry;
+      count += entry == previousEntry ? 0 : 1;
+      previousEntry = entry;
     }
-    run.pageChecksums()[nextPage] =
-        Checksums.computeChecksum(buffer.getArray(), pageStart, buffer.getLength() - pageStart);
-    buffer.writeInt(run.pageChecksums()[nextPage]);
+    int pageStart = buffer.getLength();
+    run.format().writePage(run, pageEntries, count, buffer);
+    run.pageChecksums()[nextPage] = appendChecksum(pageStart);
     run.pageOffsets()[++nextPage] = Math.toIntExact(appender.getLength() + buffer.getLength());
     return index;
+  }
+
+  /** Appends and returns the checksum of the buffer's bytes from {@code start} on. */
+  private int appendChecksum(int start) {
+    int checksum =
+        run.format()
+            .computeChecksum(
+                buffer.getArray(), start, buffer.getLength() - start, appender.getLength() + start);
+    buffer.writeInt(checksum);
+    return checksum;
   }
 
   private void flushBuffer() {

@@ -1,7 +1,6 @@
 package com.rivanne.history.index;
 
 import com.rivanne.history.layout.HistoryLayout;
-import com.rivanne.storage.Directory;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * nor needs much memory. Used by one thread at a time.
  */
 public final class SegmentMerge {
-  private final Directory directory;
-  private final HistoryLayout layout;
   private final List<IndexSegment> inputs;
   private final SegmentId outputId;
   private final int sliceCountLog2;
@@ -23,9 +20,7 @@ public final class SegmentMerge {
   private int nextSlice;
 
   /** Prepares the merge without touching the disk. */
-  public SegmentMerge(Directory directory, HistoryLayout layout, List<IndexSegment> inputs) {
-    this.directory = directory;
-    this.layout = layout;
+  public SegmentMerge(HistoryLayout layout, List<IndexSegment> inputs) {
     this.inputs = List.copyOf(inputs);
     SegmentId firstId = inputs.getFirst().getId();
     outputId = new SegmentId(firstId.firstTable(), firstId.level() + 1);
@@ -50,7 +45,7 @@ public final class SegmentMerge {
   public void mergeNextSlice() {
     long firstBlock = inputs.getFirst().getRuns().getFirst().firstBlock();
     if (writer == null) {
-      output = new IndexSegment(directory, layout, outputId);
+      output = inputs.getLast().createSibling(outputId);
       writer = output.startRun(firstBlock, inputs.getLast().getRuns().getLast().endBlock());
     }
     entries.clear(firstBlock);

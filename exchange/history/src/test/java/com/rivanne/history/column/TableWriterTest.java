@@ -8,6 +8,8 @@ import com.rivanne.protocol.ClientOrderId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,10 +23,12 @@ class TableWriterTest {
   void shouldReadEveryRowAndStopAtTheEndOfTheTable(int rowCount) {
     SplittableRandom random = new SplittableRandom(rowCount);
     List<Row> rows = new ArrayList<>();
+    RandomUuids uuids = new RandomUuids(rowCount);
     ByteWriter bytes = new ByteWriter();
     TableWriter writer = new TableWriter(bytes, 2);
     for (int index = 0; index < rowCount; index++) {
-      Row row = new Row(createValue(random), createValue(random), createId(random));
+      ClientOrderId id = random.nextBoolean() ? createId(random) : uuids.createId();
+      Row row = new Row(createValue(random), createValue(random), id);
       rows.add(row);
       writer.addValue(0, row.value());
       writer.addSignedValue(1, row.signedValue());
@@ -46,6 +50,19 @@ class TableWriterTest {
           .isEqualTo(row);
     }
     assertThat(source.readLong()).isEqualTo(TRAILER);
+  }
+
+  @Test
+  void shouldStoreAUuidIn16Bytes() {
+    SplittableRandom random = new SplittableRandom(1);
+    ByteWriter bytes = new ByteWriter();
+    TableWriter writer = new TableWriter(bytes, 0);
+    for (int index = 0; index < TableWriter.ROWS_PER_GROUP; index++) {
+      writer.addId(ClientOrderId.of(new UUID(random.nextLong(), random.nextLong()).toString()));
+      writer.finishRow();
+    }
+
+    assertThat(bytes.getLength() / TableWriter.ROWS_PER_GROUP).isEqualTo(16);
   }
 
   private static long createValue(SplittableRandom random) {

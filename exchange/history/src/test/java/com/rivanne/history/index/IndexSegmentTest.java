@@ -9,16 +9,26 @@ import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.ReadMode;
 import com.rivanne.storage.StorageFile;
 import com.rivanne.testkit.disk.MemoryDisk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexSegmentTest {
   private static final HistoryLayout LAYOUT = HistoryConfig.SMALL.layout();
+  private static final int SHARD = 5;
   private static final SegmentId ID = new SegmentId(0, 0);
 
   private final MemoryDisk disk = new MemoryDisk(1);
 
-  private final IndexSegment segment = new IndexSegment(disk.getRoot(), LAYOUT, ID);
+  private final IndexSegment segment =
+      new IndexSegment(disk.getRoot(), LAYOUT, SHARD, ID, IndexSegment.LATEST_VERSION);
 
   @Test
   void shouldFilterATableBeforeItIsWrittenAndIgnoreItAfterItsReuse() {
@@ -41,40 +51,84 @@ class IndexSegmentTest {
     assertThat(segment.mightContain(4)).isFalse();
   }
 
-  @Test
-  void shouldDetectAValidPageThatOverwroteAnother() {
-    overwriteFirstPageWithSecond();
+  @ParameterizedTest
+  @ValueSource(ints = {IndexSegment.LEGACY_VERSION, IndexSegment.LATEST_VERSION})
+  void shouldDetectAValidPageThatOverwroteAnother(int version) {
+    IndexSegment written = writeEqualPages(SHARD, ID, version);
+    overwriteFirstPageWithSecond(written);
 
-    assertThatThrownBy(() -> segment.searchBlocks(0, ReadMode.BLOCKING, _ -> true))
+    assertThatThrownBy(() -> written.searchBlocks(0, ReadMode.BLOCKING, _ -> true))
         .isInstanceOf(CorruptDataException.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A start takes each page's checksum from the file, and none covers the position",
-      withExceptions = AssertionError.class)
   void shouldDetectAValidPageThatOverwroteAnotherAfterARestart() {
-    overwriteFirstPageWithSecond();
-    var restored = new IndexSegment(disk.getRoot(), LAYOUT, ID);
+    overwriteFirstPageWithSecond(writeEqualPages(SHARD, ID, IndexSegment.LATEST_VERSION));
 
-    assertThatThrownBy(
-            () -> {
-              restored.loadFile();
-              restored.searchBlocks(0, ReadMode.BLOCKING, _ -> true);
-            })
-        .isInstanceOf(CorruptDataException.class);
+    assertThatThrownBy(segment::loadFile).isInstanceOf(CorruptDataException.class);
   }
 
-  private void overwriteFirstPageWithSecond() {
+  @ParameterizedTest
+  @CsvSource({"6, 0", "5, 2"})
+  void shouldDetectTheContentOfAnotherFileAfterARestart(int shard, long firstTable) {
+    SegmentId otherId = new SegmentId(firstTable, 0);
+    writeEqualPages(shard, otherId, IndexSegment.LATEST_VERSION).closeFile();
+    if (!otherId.equals(ID)) {
+      disk.getRoot().renameFile(otherId.getFileName(), ID.getFileName());
+    }
+
+    assertThatThrownBy(segment::loadFile).isInstanceOf(CorruptDataException.class);
+  }
+
+  /** The hashes are uniform, or fill one end of a page, and the blocks span 1 to 2^22. */
+  @ParameterizedTest
+  @ValueSource(ints = {IndexSegment.LEGACY_VERSION, IndexSegment.LATEST_VERSION})
+  void shouldFindExactlyTheBlocksOfEachHashAfterARestart(int version) {
+    SplittableRandom random = new SplittableRandom(version);
+    for (int tableNumber = 0; tableNumber < 200; tableNumber++) {
+      SegmentId id = new SegmentId(tableNumber, 0);
+      long blockCount = 1L << random.nextInt(23);
+      long hashMask = random.nextBoolean() ? 0 : (1L << KeyHasher.HASH_BITS) - 1;
+      long hashLimit = 1L << (random.nextBoolean() ? KeyHasher.HASH_BITS : random.nextInt(40));
+      RecentTable table = new RecentTable(LAYOUT.idsPerTableLog2());
+      Map<Long, TreeSet<Long>> expectedBlocks = new HashMap<>();
+      for (int count = random.nextInt(300); count > 0; count--) {
+        long hash = random.nextLong(hashLimit) ^ hashMask;
+        long block = random.nextLong(blockCount);
+        table.addEntry(hash, block);
+        expectedBlocks.computeIfAbsent(hash, _ -> new TreeSet<>()).add(block);
+        expectedBlocks.putIfAbsent(hash ^ 1, new TreeSet<>());
+      }
+      new IndexSegment(disk.getRoot(), LAYOUT, SHARD, id, version)
+          .appendTable(new FullTable(table), blockCount);
+      var restored = new IndexSegment(disk.getRoot(), LAYOUT, SHARD, id, 0);
+      restored.loadFile();
+
+      expectedBlocks.forEach(
+          (hash, blocks) -> {
+            List<Long> foundBlocks = new ArrayList<>();
+            restored.searchBlocks(hash, ReadMode.BLOCKING, block -> !foundBlocks.add(block));
+            assertThat(foundBlocks).containsExactlyElementsOf(blocks.reversed());
+            assertThat(blocks.isEmpty() || restored.mightContain(hash)).isTrue();
+          });
+    }
+  }
+
+  /** Writes one run, whose pages have one length. */
+  private IndexSegment writeEqualPages(int shard, SegmentId id, int version) {
     RecentTable table = new RecentTable(LAYOUT.idsPerTableLog2());
     int pageCountLog2 = LAYOUT.getPageCountLog2(0);
     for (long page = 0; page < 1 << pageCountLog2; page++) {
       table.addEntry((page << (KeyHasher.HASH_BITS - pageCountLog2)) + 2 * page, 0);
     }
-    segment.appendTable(new FullTable(table), 1);
+    IndexSegment written = new IndexSegment(disk.getRoot(), LAYOUT, shard, id, version);
+    written.appendTable(new FullTable(table), 1);
+    assertThat(written.searchBlocks(0, ReadMode.BLOCKING, _ -> true)).isTrue();
+    return written;
+  }
 
-    assertThat(segment.searchBlocks(0, ReadMode.BLOCKING, _ -> true)).isTrue();
-    int[] offsets = segment.getRuns().getFirst().pageOffsets();
+  private void overwriteFirstPageWithSecond(IndexSegment written) {
+    int[] offsets = written.getRuns().getFirst().pageOffsets();
     try (StorageFile file = disk.getRoot().openFile(ID.getFileName())) {
       byte[] page = file.readBytes(offsets[1], offsets[2] - offsets[1]);
       assertThat(page).hasSize(offsets[1] - offsets[0]);
