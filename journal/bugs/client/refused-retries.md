@@ -21,4 +21,6 @@ not have reached any node yet.
 
 That answer would have to be `unknown`, for every refusal. But an overloaded venue must answer with an explicit `busy`, and a cut-off minority
 must refuse. So a refusal describes one attempt, as the protocol, the HTTP page and `openapi.yaml` say, and only the sender knows whether
-there was another. `RequestRoutingTest.shouldAnswerUnknownForARefusedRetryFromANewSession` is expected to fail.
+there was another. Asking the shard first does not help either: it may find nothing, and then receive the earlier attempt. Using the ID up would end that race, but it
+needs the log entry that an overloaded or cut-off shard cannot write. Where a shard does see the request, its first result and every `trading_day_required` precede `busy`
+(`RetryGuard`). `RequestRoutingTest.shouldAnswerUnknownForARefusedRetryFromANewSession` is expected to fail.

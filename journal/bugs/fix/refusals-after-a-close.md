@@ -16,9 +16,8 @@
 
 **Cost.** At the limit, a shard's hashes take about 36 MiB, and more after a close. A Logout can take one more round trip.
 
-**Open.** None of these executes a request, and tag 7005 avoids each.
+[A later fix](one-retry-decision.md) ended the refusals after two lost results, and those of cancels with IDs from before the upgrade.
 
-- Two connections that each lose a result of another shard still withdraw a confirmation (`FixRebuiltRetryTest.shouldKeepConfirmationAfterLostAnswersOfAnotherShard`). An exact answer needs the session to keep its ranges for each shard.
-- Until the days before the upgrade are archived, a cancel without `OrderID` is refused if one of them had its two IDs (`TransactTimeTest.cancelWithTheIdsOfAConfirmedOneOfVersion5IsExecuted`).
-  Version 5 logged neither the session nor its confirmations, so executing it could let a retry cancel the next day's order.
+**Open.** This executes no request, and tag 7005 avoids it.
+
 - If a firm's single hash is never confirmed, that firm needs tag 7005 for every ID up to its highest, on that shard. Many short queues beyond the limit still fill the shared filters.

@@ -38,8 +38,4 @@ session's, or of an unconfirmed one, gets `unknown`. A shard holds up to 2^20 ha
 - The Logon's replay confirmed the first result, so a refused retry executed when the application answered `unknown` with another attempt. A shard now keeps the refusal until the close
   (`FixRebuiltRetryTest.shouldNotExecuteRetryOfOrderWhoseReportWasLost`). Keeping it for good would block an engine that sends the same order each day.
 
-**Open.** A request of another interface whose day is archived executes again if it is repeated over FIX without `PossResend`
-(`TransactTimeTest.retryOfAnArchivedOrderOfAnotherInterfaceIsNotExecuted`). The same holds for a FIX request from before version 6. The shard's state is the same whether
-that ID or only a higher one was used, so an exact answer needs every archived ID, and no other interface confirms results. Refusing every ID up to the firm's highest would
-stop, for good, an engine that restarts its IDs in a firm that has ever sent one order in another way. A request of another interface that was only rejected for its ID leaves no
-record, so its repeat over FIX on a later day can be its first execution.
+**Later.** A refusal now outlasts the close, and a shard also recognizes the archived requests of other interfaces; see [the next fix](one-retry-decision.md).

@@ -9,8 +9,8 @@ its retry got `unknown` with `trading_day_required`. So does that of a `cancelle
 can have used the ID. Release 0.1.0 recorded neither the rejections nor the highest IDs at a close, so the bound of the archived IDs is the
 firm's highest ID at the upgrade, which includes those of the open day.
 
-**Not fixed.** Repeating the rejection would be wrong if the archived day executed an equal order and the open day reused its ID, which
-0.1.0 permitted. A lower bound would have to be derived from the retained history, under a new entry type, because the present answer is the
-result of a log entry. That was not attempted. A retry that names its day gets the rejection.
+**No fix is possible.** In run A, the archived day executes order 2 for 9, and the open day reuses ID 2 for 1, which 0.1.0 permitted. In run B, the archived day has only a lower ID,
+and the open day executes the same order 2 for 1 and then rejects one for 9. With the same number of events, both leave the same state: 0.1.0 kept no rejection, and the highest ID is 2.
+The retry of order 2 for 9 must not be called rejected in run A, where it traded. So it gets `unknown` in both. A retry that names its day gets the rejection.
 
-**Test.** `TradingDaysTest.shouldKeepARejectionOfTheOpenDayAcrossTheUpgradeFromVersionOne` is expected to fail.
+**Test.** `EarlierDayRequestTest.shouldKeepARejectionOfTheOpenDayAcrossTheUpgradeFromVersionOne` is expected to fail.

@@ -114,6 +114,9 @@
       5    Request number. Its bits from 39 on name a range, within which the numbers rise.
       6    Confirmed number: the sender has the results of all lower numbers of this one's range.
       7    The same for an earlier range. A sender that has lost a result starts a new range.
+      8    The session may lack the shard's reports through this sequence.
+      9    It has all of the firm's later reports of the shard through this sequence. With day source 3, tags 8
+           and 9 confirm the requests of which the shard has no other record.
 
     A mass cancel has no original ID, and its Result.orderId is the number of cancelled orders. For every
     instrument, send one to each shard, with shardWide 1 and the shard in instrumentId.

@@ -21,7 +21,11 @@ public enum ExtensionField {
   /** The sender had the results of all lower numbers of this one's range. */
   CONFIRMED_NUMBER(Role.METADATA),
   /** As {@link #CONFIRMED_NUMBER}, for an earlier range. */
-  PREVIOUS_CONFIRMED_NUMBER(Role.METADATA);
+  PREVIOUS_CONFIRMED_NUMBER(Role.METADATA),
+  /** The session may lack its shard's reports through this sequence. */
+  SKIPPED_SEQUENCE(Role.METADATA),
+  /** The session has confirmed all of the firm's later reports of that shard through this one. */
+  CONFIRMED_SEQUENCE(Role.METADATA);
 
   /** The number of words that {@link OrderRequest#storeExtension} writes. */
   public static final int COUNT = values().length;

@@ -112,8 +112,8 @@ final class ActiveSession implements FixEngine.Listener {
         new RecentMessages(
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this, loop::getTimeNs);
-    confirmations = new ConfirmationTracker(loop, relay, venue.getConfirmedRequests());
     delivery = new DeliveryTracker(loop, engine, messages, relay, initialState, this::onProbe);
+    confirmations = new ConfirmationTracker(loop, relay, delivery, venue.getConfirmedRequests());
     refusals = new RefusalTracker(loop, initialState, options, engine, messages, delivery);
     orderEntry =
         new OrderEntry(

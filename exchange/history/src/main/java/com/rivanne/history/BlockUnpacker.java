@@ -116,6 +116,7 @@ final class BlockUnpacker implements EventDecoder.Body {
           kind = heads.readHead();
         }
         loadsIds = true;
+        event.sequence = heads.getSequence();
         event.setType(loadHead());
       }
       if (event.getType().startsRequest() && !visitor.test(event)) {
@@ -168,6 +169,7 @@ final class BlockUnpacker implements EventDecoder.Body {
 
   private void readHead() {
     kind = heads.readHead();
+    event.sequence = heads.getSequence();
     pendingFillCount = EventKinds.getFillCount(kind);
     expiryPending = EventKinds.hasExpiry(kind);
     if (EventKinds.namesOrder(kind)) {

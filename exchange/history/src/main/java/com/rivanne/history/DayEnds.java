@@ -4,6 +4,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.RequestTerms;
 import com.rivanne.protocol.Timestamps;
 import java.util.List;
 import java.util.stream.Stream;
@@ -93,10 +94,16 @@ final class DayEnds {
             && request.getDaySource() != DaySource.CALLER
             && (day < openDay || !named)
             && id.equals(request.getClientOrderId());
+    boolean comparesTerms =
+        hasVersion6Rules
+            && !named
+            && request.getTransactTimeUs() == Timestamps.NONE
+            && id.equals(request.getClientOrderId());
     return new DayScope(
         day,
         named,
         comparesTimes ? request.getTransactTimeUs() : Timestamps.NONE,
+        comparesTerms ? RequestTerms.hashTerms(request) : DayScope.ANY_TERMS,
         searchesAllDays(request, id) ? new DayScope.RebuiltRetry(request) : null);
   }
 

@@ -13,28 +13,51 @@ import org.jspecify.annotations.Nullable;
  *
  * @param named whether the days before {@code requestDay} are left out
  * @param transactTimeUs {@link Timestamps#NONE} if it cannot change the selection
+ * @param termsHash unless {@link #ANY_TERMS}, a use with other terms yields to an earlier one with
+ *     these
  * @param retry if not null, the uses that it may repeat are not left out, and the latest follows
  */
-record DayScope(int requestDay, boolean named, long transactTimeUs, @Nullable RebuiltRetry retry) {
+record DayScope(
+    int requestDay,
+    boolean named,
+    long transactTimeUs,
+    long termsHash,
+    @Nullable RebuiltRetry retry) {
+  static final long ANY_TERMS = 0;
+
   /** A request that may be a retry with a new transact time. */
-  record RebuiltRetry(long termsHash, long sessionKey) {
+  record RebuiltRetry(
+      long termsHash, long sessionKey, long skippedSequence, long confirmedSequence) {
     RebuiltRetry(OrderRequest request) {
       this(
           RequestTerms.hashRebuiltTerms(request),
-          request.getExtensionValue(ExtensionField.SESSION_KEY));
+          request.getExtensionValue(ExtensionField.SESSION_KEY),
+          request.getExtensionValue(ExtensionField.SKIPPED_SEQUENCE),
+          request.getExtensionValue(ExtensionField.CONFIRMED_SEQUENCE));
     }
 
-    /** The confirmations of a session decide about its own requests, and about no others. */
+    /** No session can confirm the result of an order that its cancel has preceded. */
     boolean mayRepeat(FirstUse use) {
-      OrderRequest original = use.getRequest();
-      return (sessionKey == 0
-              || sessionKey != original.getExtensionValue(ExtensionField.SESSION_KEY))
-          && (use.isUsedUp() || RequestTerms.hashRebuiltTerms(original) == termsHash);
+      return use.isUsedUpByCancel()
+          || (!isDecidedByConfirmations(use)
+              && (use.isUsedUp() || RequestTerms.hashRebuiltTerms(use.getRequest()) == termsHash));
+    }
+
+    /**
+     * A session's request numbers confirm its own requests. Cluster version 5 logged no session, so
+     * the reports confirm its timed requests.
+     */
+    private boolean isDecidedByConfirmations(FirstUse use) {
+      long useKey = use.getRequest().getExtensionValue(ExtensionField.SESSION_KEY);
+      return useKey == 0
+          ? use.getRequest().getTransactTimeUs() != Timestamps.NONE
+              && use.hasReportBetween(skippedSequence, confirmedSequence)
+          : useKey == sessionKey;
     }
   }
 
   DayScope(int requestDay, boolean named) {
-    this(requestDay, named, Timestamps.NONE, null);
+    this(requestDay, named, Timestamps.NONE, ANY_TERMS, null);
   }
 
   /** Returns whether {@code use}, which is in a block of this scope, can be selected. */
@@ -45,7 +68,7 @@ record DayScope(int requestDay, boolean named, long transactTimeUs, @Nullable Re
   /** Returns whether no use before {@code use} can be selected. */
   boolean endsSearch(FirstUse use) {
     return hasSameTime(use)
-        || (use.getSendDay() <= requestDay && (named || (!hasTime() && !use.isUsedUp())));
+        || (use.getSendDay() <= requestDay && (named || (!hasTime() && hasTerms(use))));
   }
 
   /** Returns whether {@code use} is selected, whatever other uses there are. */
@@ -57,7 +80,13 @@ record DayScope(int requestDay, boolean named, long transactTimeUs, @Nullable Re
   boolean prefersUse(FirstUse earlier, FirstUse later) {
     return hasSameTime(earlier)
         || earlier.getDay() >= requestDay
-        || (!named && later.isUsedUp() && !earlier.isUsedUp());
+        || (!named && later.isUsedUp() && !earlier.isUsedUp())
+        || (hasTerms(earlier) && !hasTerms(later) && termsHash != ANY_TERMS);
+  }
+
+  private boolean hasTerms(FirstUse use) {
+    return !use.isUsedUp()
+        && (termsHash == ANY_TERMS || RequestTerms.hashTerms(use.getRequest()) == termsHash);
   }
 
   private boolean hasTime() {

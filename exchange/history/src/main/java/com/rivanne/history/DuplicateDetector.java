@@ -270,11 +270,20 @@ final class DuplicateDetector {
   }
 
   /** See {@link RequestIndex#findLaterOriginal}. */
-  Lookup findLaterOriginal(OrderRequest request, long defaultTimeUs) {
+  Lookup findLaterOriginal(OrderRequest request, long timeUs, long defaultTimeUs) {
     ClientOrderId id = request.getOriginalClientOrderId();
     undatedRequest.copyFrom(request).setTradingDay(dayEnds.getOpenDay(), DaySource.CALLER);
     Lookup lookup = findId(undatedRequest, id, Caller.APPLY);
-    return lookup == Lookup.FOUND && !foundUse.mayFollow(request, defaultTimeUs)
+    return lookup == Lookup.FOUND && !foundUse.mayFollow(request, timeUs, defaultTimeUs)
+        ? Lookup.ABSENT
+        : lookup;
+  }
+
+  /** See {@link RequestIndex#findReusedOriginal}. */
+  Lookup findReusedOriginal(OrderRequest request) {
+    undatedRequest.copyFrom(request).setTradingDay(1, DaySource.CALLER);
+    Lookup lookup = findId(undatedRequest, request.getOriginalClientOrderId(), Caller.APPLY);
+    return lookup == Lookup.FOUND && foundUse.getDay() == dayEnds.getOpenDay()
         ? Lookup.ABSENT
         : lookup;
   }

@@ -22,6 +22,8 @@ final class FirstUse {
   // For a mass cancel, the number of cancelled orders, which its result has in place of an order
   // ID.
   private long orderSequence;
+  // Of the event, or 0 after readFrom.
+  private long reportSequence;
   private int sendDay;
   private int day;
   // Whether the request had the ID as its own, and not only as its original ID.
@@ -67,6 +69,21 @@ final class FirstUse {
     return ownId && isUsedUp();
   }
 
+  /** Returns whether a cancel used the ID up, and not the request that carried it. */
+  boolean isUsedUpByCancel() {
+    return isUsedUp()
+        && request.getAction() == Action.CANCEL
+        && request.getOriginalClientOrderId().equals(request.getClientOrderId());
+  }
+
+  /** Returns whether this use has a report whose sequence is in the given range. */
+  boolean hasReportBetween(long skippedSequence, long lastSequence) {
+    return reason == Reason.NONE
+        && request.getAction() != Action.MASS_CANCEL
+        && reportSequence > skippedSequence
+        && reportSequence <= lastSequence;
+  }
+
   long getOrderId(int shard) {
     boolean hasOrder = reason == Reason.NONE && request.getAction() != Action.MASS_CANCEL;
     return hasOrder ? OrderIds.createOrderId(shard, orderSequence) : OrderIds.NONE;
@@ -89,6 +106,7 @@ final class FirstUse {
   FirstUse setToOwnId(Event event, int eventDay) {
     day = eventDay;
     ownId = true;
+    reportSequence = event.sequence;
     sendDay = event.lateRequestDay == 0 ? eventDay : event.lateRequestDay;
     request.copyFrom(event.request);
     reason = event.getReason();
@@ -123,14 +141,14 @@ final class FirstUse {
   /**
    * Returns whether this use's request may have been created after {@code other}.
    *
+   * @param otherTimeUs the latest creation time of {@code other}, or {@link Timestamps#NONE}
    * @param defaultTimeUs stands in for its transact time if it has none
    */
-  boolean mayFollow(OrderRequest other, long defaultTimeUs) {
+  boolean mayFollow(OrderRequest other, long otherTimeUs, long defaultTimeUs) {
     long creationTimeUs =
         request.getTransactTimeUs() == Timestamps.NONE
             ? defaultTimeUs
             : request.getTransactTimeUs();
-    long otherTimeUs = other.getTransactTimeUs();
     return sendDay > Math.max(1, other.getTradingDay())
         || (otherTimeUs != Timestamps.NONE && otherTimeUs < creationTimeUs);
   }
@@ -162,6 +180,7 @@ final class FirstUse {
     orderSequence = reader.readVarLong();
     sendDay = reader.readVarInt();
     day = reader.readVarInt();
+    reportSequence = 0;
     ownId = false;
   }
 }

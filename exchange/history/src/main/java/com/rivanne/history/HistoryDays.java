@@ -34,6 +34,7 @@ public final class HistoryDays {
   private final DuplicateDetector duplicates;
   private final EventRecorder recorder;
   private final ArchivedIds archivedIds = new ArchivedIds();
+  private final UpgradeIds upgradeIds = new UpgradeIds();
   private final List<String> obsoleteFileNames = new ArrayList<>();
   private DayEnds dayEnds = DayEnds.NONE;
   private final TransactTimes transactTimes;
@@ -120,6 +121,18 @@ public final class HistoryDays {
     }
   }
 
+  /** Call once, in the entry that starts cluster version 6. */
+  public void recordUpgrade() {
+    if (recorder.getLastSequence() > 0) {
+      upgradeIds.setBounds(
+          getOpenDay(), recorder.getLastSequence(), keys.getRisingIds().getHighestIds());
+    }
+  }
+
+  public UpgradeIds getUpgradeIds() {
+    return upgradeIds;
+  }
+
   public InstrumentIdBounds getInstrumentIdBounds() {
     return duplicates.getInstrumentIdBounds();
   }
@@ -189,6 +202,7 @@ public final class HistoryDays {
   /** Returns the heap of the bounds on each firm's IDs and transact times. */
   long estimateHeapBytes() {
     return archivedIds.estimateHeapBytes()
+        + upgradeIds.estimateHeapBytes()
         + getInstrumentIdBounds().estimateHeapBytes()
         + transactTimes.estimateHeapBytes();
   }

@@ -105,6 +105,7 @@ final class LegacyRequestFinder {
   private long readEventsThrough(int idIndex) {
     long kind = 0;
     while (usedIdCount <= idIndex) {
+      event.sequence = sequence;
       kind = columns.readValue(LegacyBlockColumn.KIND);
       extensionCount += EventKinds.countExtensions(kind);
       if (EventKinds.isNewOrder(kind)) {

@@ -176,13 +176,22 @@ public final class RequestIndex {
 
   /**
    * Finds whether the open day's request under the original ID was first sent on a later day than
-   * {@code request}, or created after its transact time. No verdict has this answer.
+   * {@code request}, or created after {@code timeUs}. No verdict has this answer.
    *
+   * @param timeUs the latest creation time of {@code request}, or {@code Timestamps.NONE}
    * @param defaultTimeUs counts as the creation time of a request without a transact time
    */
-  public Lookup findLaterOriginal(OrderRequest request, long defaultTimeUs) {
+  public Lookup findLaterOriginal(OrderRequest request, long timeUs, long defaultTimeUs) {
+    return trackExtraLookup(duplicates.findLaterOriginal(request, timeUs, defaultTimeUs));
+  }
+
+  /** Finds whether a retained closed day has used the original ID. No verdict has this answer. */
+  public Lookup findReusedOriginal(OrderRequest request) {
+    return trackExtraLookup(duplicates.findReusedOriginal(request));
+  }
+
+  private Lookup trackExtraLookup(Lookup lookup) {
     hasExtraLookup = true;
-    Lookup lookup = duplicates.findLaterOriginal(request, defaultTimeUs);
     if (lookup == Lookup.PENDING) {
       workers.suspendApply();
     }

@@ -193,6 +193,7 @@ class PackedBlockTest {
   private static String formatRequest(Event event) {
     return List.of(
             event.getType(),
+            event.sequence,
             event.request,
             event.getReason(),
             event.orderSequence,

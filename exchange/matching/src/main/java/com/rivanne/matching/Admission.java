@@ -2,10 +2,8 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.history.Lookup;
-import com.rivanne.history.RequestIndex;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.protocol.Action;
-import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -47,42 +45,10 @@ abstract sealed class Admission permits RequestAdmission, LegacyRequestAdmission
   /** Gives {@code record} one result, or returns false if the call must be repeated. */
   abstract boolean applyRequest(RequestRecord record, ResultListener results);
 
-  /** Returns the reason why the shard cannot decide {@code request} without an archived day. */
-  abstract Reason findDayError(OrderRequest request, Lookup lookup);
-
   /**
    * Returns whether the rejection of {@code request} belongs in the table of premature requests.
    */
   abstract boolean isPremature(OrderRequest request);
-
-  /** Returns whether the history takes precedence over the table of premature requests. */
-  boolean mayRepeatEarlierDay(OrderRequest request, Lookup lookup, Reason dayError) {
-    return days.mayRepeatEarlierDay(request, lookup, dayError);
-  }
-
-  /**
-   * Reports the result that earlier entries imply for {@code request}, or returns false. Changes
-   * nothing.
-   */
-  final boolean reportDecision(OrderRequest request, Lookup lookup, ResultListener results) {
-    Reason dayError = findDayError(request, lookup);
-    int rejectionDay =
-        days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
-    if (rejectionDay != RejectionTable.NOT_REJECTED
-        && !mayRepeatEarlierDay(request, lookup, dayError)) {
-      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
-    } else if (dayError != Reason.NONE) {
-      results.onResult(dayError, OrderIds.NONE, 0);
-    } else if (lookup == Lookup.FOUND
-        && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
-      RequestIndex requests = history.getRequests();
-      results.onResult(
-          requests.getFoundReason(), requests.getFoundOrderId(), requests.getFoundDay());
-    } else {
-      return false;
-    }
-    return true;
-  }
 
   /** Returns whether the shard's window is full, or it waits for a step or for the reopening. */
   final boolean isWaitingForLedger() {

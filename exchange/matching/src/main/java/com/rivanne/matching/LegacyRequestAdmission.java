@@ -2,7 +2,9 @@ package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RequestRecord;
 import com.rivanne.history.Lookup;
+import com.rivanne.history.RequestIndex;
 import com.rivanne.protocol.Action;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -82,13 +84,31 @@ final class LegacyRequestAdmission extends Admission {
     return true;
   }
 
-  @Override
-  boolean mayRepeatEarlierDay(OrderRequest request, Lookup lookup, Reason dayError) {
-    return rules.prefersHistory() && super.mayRepeatEarlierDay(request, lookup, dayError);
+  /**
+   * Reports the result that earlier entries imply for {@code request}, or returns false. Changes
+   * nothing.
+   */
+  private boolean reportDecision(OrderRequest request, Lookup lookup, ResultListener results) {
+    Reason dayError = findDayError(request, lookup);
+    int rejectionDay =
+        days.getPrematureRequests().findRecordedDay(request, request.getTradingDay());
+    if (rejectionDay != RejectionTable.NOT_REJECTED
+        && !(rules.prefersHistory() && days.mayRepeatEarlierDay(request, lookup, dayError))) {
+      results.onResult(Reason.TRADING_DAY_NOT_OPEN, OrderIds.NONE, rejectionDay);
+    } else if (dayError != Reason.NONE) {
+      results.onResult(dayError, OrderIds.NONE, 0);
+    } else if (lookup == Lookup.FOUND
+        && !(isPremature(request) && request.getDaySource() == DaySource.CALLER)) {
+      RequestIndex requests = history.getRequests();
+      results.onResult(
+          requests.getFoundReason(), requests.getFoundOrderId(), requests.getFoundDay());
+    } else {
+      return false;
+    }
+    return true;
   }
 
-  @Override
-  Reason findDayError(OrderRequest request, Lookup lookup) {
+  private Reason findDayError(OrderRequest request, Lookup lookup) {
     return rules.hasVersion4Rules()
         ? days.checkArchivedDays(request, lookup)
         : days.checkArchivedDaysOfVersion3(request, lookup);

@@ -47,15 +47,34 @@ final class ReferenceAdmission {
     return !days.mayRepeatEarlierDay(request, lookup, archiveError);
   }
 
+  /**
+   * Returns whether a day that is not archived has rejected a request without a transact time under
+   * this ID. The rejection has no terms, so {@code request} may be its retry.
+   */
+  boolean hasRejectionOfAnotherInterface(OrderRequest request) {
+    ReferenceRejection stored =
+        rejections.findRejectionOfAnyDay(request, request.getClientOrderId());
+    return stored != null
+        && stored.transactTimeUs() == Timestamps.NONE
+        && !days.mayHaveArchivedReuse(stored);
+  }
+
+  /** Call when {@code cancel} has used its original ID up. */
+  void onUsedUpId(OrderRequest cancel) {
+    ReferenceRejection stored =
+        rejections.findRejectionOfAnyDay(cancel, cancel.getOriginalClientOrderId());
+    if (stored != null && stored.hasWrongLetterCase() && stored.tradingDay() == days.getOpenDay()) {
+      days.getIdRejections().addLaterCancel(cancel, days.getOpenDay());
+    }
+  }
+
   /** A rejection of another letter case can follow a use of the ID, which keeps its result. */
   private boolean mayRepeatEarlierUse(
       OrderRequest request, Lookup lookup, ReferenceRejection stored) {
-    // A cancel of the rejected order uses its ID up.
     boolean isEarlierUse =
         lookup == Lookup.FOUND
             && requests.getFoundSendDay() <= stored.tradingDay()
-            && (requests.getFoundReason() != Reason.CANCELLED_BEFORE_ARRIVAL
-                || requests.getFoundDay() < stored.tradingDay());
+            && !days.getIdRejections().precedesCancel(request, requests.getFoundDay());
     return isEarlierUse || days.checkArchivedDays(request, lookup) != Reason.NONE;
   }
 

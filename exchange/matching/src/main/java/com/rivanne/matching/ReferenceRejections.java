@@ -93,16 +93,18 @@ public final class ReferenceRejections {
 
   /** Returns the rejection that {@code request} may be an attempt of, or null. */
   @Nullable ReferenceRejection findRejection(OrderRequest request, int openDay) {
+    ReferenceRejection rejection = findRejectionOfAnyDay(request, request.getClientOrderId());
+    return rejection == null || isOfLaterDay(request, rejection, openDay) ? null : rejection;
+  }
+
+  @Nullable ReferenceRejection findRejectionOfAnyDay(OrderRequest request, ClientOrderId id) {
     if (firms.isEmpty()
         || !firms.get(request.getFirm() & FILTER_MASK)
         || !instrumentIds.get(request.getInstrumentId() & FILTER_MASK)) {
       return null;
     }
-    ReferenceRejection rejection =
-        rejectionsByKey.get(
-            lookupKey.setFields(
-                request.getFirm(), request.getInstrumentId(), "", request.getClientOrderId()));
-    return rejection == null || isOfLaterDay(request, rejection, openDay) ? null : rejection;
+    return rejectionsByKey.get(
+        lookupKey.setFields(request.getFirm(), request.getInstrumentId(), "", id));
   }
 
   /**

@@ -1,10 +1,12 @@
 package com.rivanne.matching;
 
 import com.rivanne.cluster.shard.RequestRecord;
+import com.rivanne.history.EventRecorder;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RequestIndex;
 import com.rivanne.history.TransactTimes;
-import com.rivanne.matching.book.OrderStore;
+import com.rivanne.matching.RetryGuard.Decision;
+import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -15,6 +17,7 @@ final class RequestAdmission extends Admission {
   private final RetryGuard retryGuard;
   private final TransactTimes transactTimes;
   private final RequestIndex requests;
+  private final EventRecorder recorder;
   private final int shardId;
   // The highest trading day of an ordinary request, or -1 while orders are refused.
   private int maxOrdinaryDay;
@@ -30,9 +33,10 @@ final class RequestAdmission extends Admission {
   RequestAdmission(ShardComponents shard) {
     super(shard);
     requests = history.getRequests();
+    recorder = history.getRecorder();
     shardId = history.getShard();
     references = new ReferenceAdmission(shard);
-    retryGuard = new RetryGuard(shard);
+    retryGuard = new RetryGuard(shard, references);
     transactTimes = history.getDays().getTransactTimes();
   }
 
@@ -54,39 +58,39 @@ final class RequestAdmission extends Admission {
 
   /** See {@link ShardState#reportRecordedResult}. */
   Lookup reportRecordedResult(OrderRequest request, ResultListener results) {
-    Lookup lookup =
-        markets.validateReferences(request, shardId) == Reason.NONE
-            ? requests.findResultOutsideLog(request)
-            : Lookup.ABSENT;
+    Lookup lookup = findResultOutsideLog(request);
     if (lookup == Lookup.PENDING) {
       return lookup;
     }
-    return !needsLogEntry(request, lookup)
-            && !references.repeatsRejectedRequest(request, lookup)
-            && reportDecision(request, lookup, results)
-        ? Lookup.FOUND
-        : Lookup.ABSENT;
+    Decision decision = retryGuard.findRecordedDecision(request, lookup);
+    if (decision == Decision.NEW
+        || decision == Decision.REFERENCE_REJECTION
+        || retryGuard.needsLogEntry(request, lookup, decision)) {
+      return Lookup.ABSENT;
+    }
+    retryGuard.reportResult(results);
+    return Lookup.FOUND;
   }
 
   /** See {@link ShardState#needsLogEntry}. */
   boolean needsLogEntry(OrderRequest request) {
-    return markets.validateReferences(request, shardId) == Reason.NONE
-        && needsLogEntry(request, requests.findResultOutsideLog(request));
+    Lookup lookup = findResultOutsideLog(request);
+    return lookup != Lookup.PENDING
+        && retryGuard.needsLogEntry(
+            request, lookup, retryGuard.findRecordedDecision(request, lookup));
   }
 
-  private boolean needsLogEntry(OrderRequest request, Lookup lookup) {
-    return lookup == Lookup.FOUND
-        && (transactTimes.isUncovered(request)
-            || (isTracked(request) && !days.isFirstResult(lookup))
-            || (days.needsRejectionRecord(request, lookup)
-                && findDayError(request, lookup) == Reason.NONE));
+  private Lookup findResultOutsideLog(OrderRequest request) {
+    return markets.validateReferences(request, shardId) == Reason.NONE
+        ? requests.findResultOutsideLog(request)
+        : Lookup.ABSENT;
   }
 
   @Override
   boolean applyRequest(RequestRecord record, ResultListener listener) {
     OrderRequest request = record.getRequest();
     ResultListener results =
-        isTracked(request) ? retryGuard.trackRequest(request, listener) : listener;
+        retryGuard.isTracked(request) ? retryGuard.trackRequest(request, listener) : listener;
     boolean inOrder = streams.isInOrder(record);
     Reason referenceError = markets.validateReferences(request, shardId);
     Lookup lookup = referenceError == Reason.NONE ? requests.findResult(request) : Lookup.ABSENT;
@@ -102,19 +106,17 @@ final class RequestAdmission extends Admission {
     } else {
       days.trackIdReuse(request);
     }
+    long usedUpIdCount = recorder.getUsedUpIdCount();
     if (!engine.decideRequest(request, sessions.registerSession(record), results)) {
       return false;
+    }
+    if (recorder.getUsedUpIdCount() != usedUpIdCount) {
+      references.onUsedUpId(request);
     }
     if (!engine.hasRefusedRequest()) {
       streams.advanceStream(record);
     }
     return true;
-  }
-
-  private boolean isTracked(OrderRequest request) {
-    return request.hasExtension()
-        && days.hasVersion6Rules()
-        && UnconfirmedRequests.isNumbered(request);
   }
 
   /**
@@ -123,9 +125,10 @@ final class RequestAdmission extends Admission {
    */
   private boolean isOrdinary(OrderRequest request) {
     return request.getTradingDay() <= maxOrdinaryDay
-        && (request.getTradingDay() == maxOrdinaryDay
-            || maxOrdinaryDay == 1
-            || !request.hasOriginalId())
+        && (maxOrdinaryDay == 1
+            || !request.hasOriginalId()
+            || (request.getTradingDay() == maxOrdinaryDay
+                && request.getDaySource() != DaySource.UNKNOWN))
         && !request.isDatedByTransactTime()
         && !request.hasOptionsOrExtension()
         && !isSelfNamingCancel(request)
@@ -148,35 +151,41 @@ final class RequestAdmission extends Admission {
     if (lookup == Lookup.PENDING) {
       return Screening.PENDING;
     }
+    Decision decision = Decision.REFERENCE_REJECTION;
     if (referenceError == Reason.NONE) {
       transactTimes.addRequest(request);
+      decision = retryGuard.decideRequest(request, lookup);
     }
-    if (referenceError != Reason.NONE || references.repeatsRejectedRequest(request, lookup)) {
-      if (references.answerRequest(request, referenceError, inOrder, results)) {
-        advanceStream(record, inOrder);
+    switch (decision) {
+      case NEW -> {
+        return screenNewRequest(record, inOrder, lookup, results);
       }
-      return Screening.ANSWERED;
-    }
-    Reason refusal = findRefusal(request, request.mayEnterOrder(), inOrder);
-    if (reportDecision(request, lookup, results)) {
-      // Behind a request that only an archive can decide, those that require it are refused.
-      if (findDayError(request, lookup) == Reason.NONE) {
-        advanceStream(record, inOrder);
-        if (days.needsRejectionRecord(request, lookup)) {
-          days.recordUsedIdRejection(request, lookup);
+      case PENDING -> {
+        return Screening.PENDING;
+      }
+      case REFERENCE_REJECTION -> {
+        if (references.answerRequest(request, referenceError, inOrder, results)) {
+          advanceStream(record, inOrder);
         }
-        days.recordChangeRejection(request, lookup);
       }
-      return Screening.ANSWERED;
+      case REPEAT, UNDECIDABLE -> {
+        retryGuard.recordDecision(request, lookup, decision);
+        retryGuard.reportResult(results);
+        // Behind an undecidable request, those that require it are refused.
+        advanceStream(record, inOrder && decision == Decision.REPEAT);
+      }
     }
+    return Screening.ANSWERED;
+  }
+
+  private Screening screenNewRequest(
+      RequestRecord record, boolean inOrder, Lookup lookup, ResultListener results) {
+    OrderRequest request = record.getRequest();
+    Reason refusal = findRefusal(request, request.mayEnterOrder(), inOrder);
     if (refusal != Reason.NONE) {
       // Not final, so the stream does not advance and the same sequence may be sent again.
       results.onResult(refusal, OrderIds.NONE, 0);
       return Screening.ANSWERED;
-    }
-    Lookup doubt = days.hasVersion6Rules() ? retryGuard.findDoubt(request) : Lookup.ABSENT;
-    if (doubt != Lookup.ABSENT) {
-      return refuseIfFound(doubt, results);
     }
     days.trackIdReuse(request);
     if (isPremature(request)) {
@@ -185,7 +194,8 @@ final class RequestAdmission extends Admission {
       days.recordUsedUpOwnId(request);
       engine.useUpOwnId(request, results);
     } else {
-      return request.isDatedByTransactTime()
+      // From cluster version 6 on, the retry guard has checked this.
+      return request.isDatedByTransactTime() && !days.hasVersion6Rules()
           ? refuseIfFound(engine.findAmbiguousOriginal(request), results)
           : Screening.PASSED;
     }
@@ -199,19 +209,6 @@ final class RequestAdmission extends Admission {
       return Screening.ANSWERED;
     }
     return ambiguous == Lookup.PENDING ? Screening.PENDING : Screening.PASSED;
-  }
-
-  /** A rejection is final only if its retry gets it again after an earlier day is archived. */
-  @Override
-  Reason findDayError(OrderRequest request, Lookup lookup) {
-    Reason archiveError = days.checkArchivedDays(request, lookup);
-    // A closed day's rejection states that day's order, which would hide a live one.
-    return archiveError == Reason.NONE
-            && (days.isRejectionUnrecordable(request, lookup)
-                || (days.isUnrecordedChangeRejection(request, lookup)
-                    && markets.findOriginalOrder(request) != OrderStore.NONE))
-        ? Reason.TRADING_DAY_REQUIRED
-        : archiveError;
   }
 
   @Override

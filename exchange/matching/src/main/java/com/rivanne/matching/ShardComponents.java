@@ -27,6 +27,7 @@ final class ShardComponents {
   final CheckpointTable checkpoints = new CheckpointTable(revocations, this::getRules);
   final ReferenceRejections referenceRejections = new ReferenceRejections();
   final UnconfirmedRequests unconfirmedRequests = new UnconfirmedRequests();
+  final UnnumberedRequests unnumberedRequests = new UnnumberedRequests();
   final OrderQueries queries;
   final MatchingEngine engine;
   final Auctions auctions;
@@ -95,6 +96,9 @@ final class ShardComponents {
 
     if (rules.hasVersion2State()) {
       history.enableVersion2();
+    }
+    if (!previousRules.hasVersion6Rules() && rules.hasVersion6Rules()) {
+      history.getDays().recordUpgrade();
     }
     if (previousRules.hasLegacyAdmission()
         && !rules.hasLegacyAdmission()

@@ -31,6 +31,8 @@ final class ShardHeap {
             + shard.days.getIdReuseDays().estimateHeapBytes()
             + shard.auctions.getClosingPrices().estimateHeapBytes()
             + shard.unconfirmedRequests.estimateHeapBytes()
+            + shard.unnumberedRequests.estimateHeapBytes()
+            + shard.days.getIdRejections().estimateHeapBytes()
             + shard.fillLocator.estimateHeapBytes();
     return books
         .addUsage(fills)

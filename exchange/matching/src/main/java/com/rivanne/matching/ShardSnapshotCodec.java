@@ -50,6 +50,9 @@ final class ShardSnapshotCodec {
     var premature = days.getPrematureRequests();
     var usedIds = days.getUsedIdRejections();
     var unconfirmed = shard.unconfirmedRequests;
+    var unnumbered = shard.unnumberedRequests;
+    var idRejections = days.getIdRejections();
+    var upgradeIds = shard.history.getDays().getUpgradeIds();
     var exposures = shard.engine.getExposures();
     var tradedValues = exposures.getTradedValues();
     var credit = exposures.getCredit();
@@ -75,6 +78,9 @@ final class ShardSnapshotCodec {
         new Section("used-id-rejections", usedIds::captureState, usedIds::restoreState),
         new Section("reference-rejections", references::captureState, references::restoreState),
         new Section("unconfirmed-requests", unconfirmed::captureState, unconfirmed::restoreState),
+        new Section("unnumbered-requests", unnumbered::captureState, unnumbered::restoreState),
+        new Section("id-rejections", idRejections::captureState, idRejections::restoreState),
+        new Section("upgrade-ids", upgradeIds::captureState, upgradeIds::restoreState),
         new Section("scan-limiter", scanLimiter::captureState, scanLimiter::restoreState),
         new Section("id-bounds", idBounds::captureState, idBounds::restoreState),
         new Section("id-reuse-days", idReuseDays::captureState, idReuseDays::restoreState),

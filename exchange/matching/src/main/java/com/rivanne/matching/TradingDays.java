@@ -43,6 +43,7 @@ public final class TradingDays {
   // carried.
   private final RejectionTable usedIdRejections = new RejectionTable();
   private final IdReuseDays idReuseDays = new IdReuseDays();
+  private final IdRejections idRejections;
   private DaySchedule schedule = DaySchedule.NONE;
   private int openDay = 1;
   // The shard's time when it opened openDay.
@@ -62,6 +63,7 @@ public final class TradingDays {
     this.history = history;
     requests = history.getRequests();
     this.canceller = canceller;
+    idRejections = new IdRejections(history.getDays()::getArchivedDay);
   }
 
   /** Starts to follow the rules of cluster version 6, which no snapshot records. Idempotent. */
@@ -319,6 +321,10 @@ public final class TradingDays {
     return usedIdRejections;
   }
 
+  IdRejections getIdRejections() {
+    return idRejections;
+  }
+
   RejectionTable getPrematureRequests() {
     return prematureRequests;
   }
@@ -391,6 +397,7 @@ public final class TradingDays {
       if (schedule.archivedDay() >= firstRetainedDay) {
         prematureRequests.removeArchivedRequests(schedule.archivedDay());
         usedIdRejections.removeArchivedRequests(schedule.archivedDay());
+        idRejections.removeArchivedRejections(schedule.archivedDay());
       }
       firstRetainedDay = schedule.archivedDay() + 1;
       if (schedule.archivedDay() > history.getDays().getArchivedDay()) {

@@ -48,8 +48,10 @@ final class UnconfirmedRequests {
   private final Long2ObjectHashMap<RequestQueue> queuesByKey = new Long2ObjectHashMap<>();
   // Of the requests of closed days.
   private final Long2LongCounterMap closedCountsByHash = new Long2LongCounterMap(0);
-  // Of the requests that the open day has refused as possible retries.
-  private LongHashSet refusedHashes = new LongHashSet();
+  // Of the requests that were refused as possible retries.
+  private final LongHashSet refusedHashes = new LongHashSet();
+  // Those of them that the open day has since given a final result. A queue then has them too.
+  private final LongHashSet resolvedHashes = new LongHashSet();
   // Indexed by firm, modulo the length.
   private @Nullable BitSet[] filters = {};
   private int weight;
@@ -90,7 +92,11 @@ final class UnconfirmedRequests {
 
   /** Adds a numbered request that has got a final result. */
   void addRequest(OrderRequest request) {
-    addHash(request, hashTerms(request));
+    long hash = hashTerms(request);
+    if (!refusedHashes.isEmpty() && refusedHashes.contains(hash)) {
+      resolvedHashes.add(hash);
+    }
+    addHash(request, hash);
   }
 
   /** Adds the original ID that a numbered request has used up, for any terms. */
@@ -99,16 +105,22 @@ final class UnconfirmedRequests {
   }
 
   /**
-   * Makes {@link #mightRepeatClosedDay} hold for {@code request} until the close. Its sender may
-   * answer the refusal with another retry, after its engine has confirmed the first result.
+   * Makes {@link #mightRepeatClosedDay} hold for {@code request} until the close after its final
+   * result. Its sender may answer the refusal with another retry, on any day, after its engine has
+   * confirmed the first result.
    */
   void addRefusal(OrderRequest request) {
     long hash = hashTerms(request);
+    resolvedHashes.remove(hash);
     if (refusedHashes.size() < MAX_WEIGHT) {
       refusedHashes.add(hash);
     } else if (!refusedHashes.contains(hash)) {
       addToFilter(request.getFirm(), hash);
     }
+  }
+
+  boolean containsRefusal(OrderRequest request) {
+    return !refusedHashes.isEmpty() && refusedHashes.contains(hashTerms(request));
   }
 
   /** Removes the requests that the session of {@code request} has confirmed. */
@@ -127,7 +139,8 @@ final class UnconfirmedRequests {
   }
 
   void endDay() {
-    refusedHashes = new LongHashSet();
+    resolvedHashes.forEachLong(refusedHashes::remove);
+    resolvedHashes.clear();
     for (RequestQueue queue : listQueues()) {
       if (queue.getCount() == 0) {
         removeQueue(queue);
@@ -151,8 +164,10 @@ final class UnconfirmedRequests {
     for (BitSet filter : filters) {
       state.writeByteArray(filter == null ? new byte[0] : filter.toByteArray());
     }
-    state.writeVarInt(refusedHashes.size());
-    refusedHashes.stream().sorted().forEach(state::writeLong);
+    for (LongHashSet hashes : List.of(refusedHashes, resolvedHashes)) {
+      state.writeVarInt(hashes.size());
+      hashes.stream().sorted().forEach(state::writeLong);
+    }
     return writer -> writer.writeBytes(state);
   }
 
@@ -170,14 +185,19 @@ final class UnconfirmedRequests {
       byte[] bits = reader.readByteArray();
       filters[index] = bits.length == 0 ? null : BitSet.valueOf(bits);
     }
-    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-      refusedHashes.add(reader.readLong());
+    for (LongHashSet hashes : List.of(refusedHashes, resolvedHashes)) {
+      for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+        hashes.add(reader.readLong());
+      }
     }
   }
 
   long estimateHeapBytes() {
     return (long) weight * BYTES_PER_WEIGHT
-        + (2L * closedCountsByHash.capacity() + refusedHashes.capacity()) * Long.BYTES
+        + (2L * closedCountsByHash.capacity()
+                + refusedHashes.capacity()
+                + resolvedHashes.capacity())
+            * Long.BYTES
         + ((long) filters.length << FILTER_BITS_LOG2) / Byte.SIZE;
   }
 

@@ -31,9 +31,6 @@ class EarlierDayRequestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A shard keeps no terms of another interface's request that it rejected for its ID",
-      withExceptions = AssertionError.class)
   void shouldNotExecuteARejectedOrderThatIsRebuiltForFixAfterAClose() {
     shard.submitRequest(createOrder("1").setTradingDay(1));
     shard.submitRequest(createOrder("1").setQuantity(9).setTradingDay(1));
@@ -45,9 +42,6 @@ class EarlierDayRequestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The session has confirmed the cancel, so its ID counts as free on the next day",
-      withExceptions = AssertionError.class)
   void shouldNotExecuteALostFixOrderOnTheDayAfterItsCancel() {
     shard.submitRequest(stampForFix(createCancel("2", "1"), 1, 1));
     announceDays(1, 0);
@@ -58,9 +52,6 @@ class EarlierDayRequestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without a day of its own, a retry cannot be told from a later day's request",
-      withExceptions = AssertionError.class)
   void shouldKeepTheRejectionOfASessionsDayAfterALaterDayReusesItsId() {
     shard.submitRequest(createOrder("1").setTradingDay(1, DaySource.SESSION));
     announceDays(1, 0);

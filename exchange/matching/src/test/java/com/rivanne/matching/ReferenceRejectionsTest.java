@@ -2,6 +2,7 @@ package com.rivanne.matching;
 
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createCancel;
+import static com.rivanne.matching.Requests.numberRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.InstrumentConfig;
@@ -40,14 +41,14 @@ class ReferenceRejectionsTest {
   })
   void shouldLetOnlyARequestOfALaterDayReuseTheIdAfterAnArchiving(
       DaySource source, int day, long transactTimeUs, Reason expectedReason) {
-    assertThat(getReason(createOrder("a", DaySource.TRANSACT_TIME, 1, 50)))
+    assertThat(getReason(numberRequest(createOrder("a", DaySource.TRANSACT_TIME, 1, 50), 1, 1)))
         .isEqualTo(Reason.UNKNOWN_FIRM);
     shard.announceDays(1, 0, Timestamps.NONE);
     shard.announceDays(2, 1, Timestamps.NONE);
     shard.restartFromSnapshot();
     openListing();
 
-    Reason reason = getReason(createOrder("a", source, day, transactTimeUs));
+    Reason reason = getReason(numberRequest(createOrder("a", source, day, transactTimeUs), 2, 2));
 
     assertThat(reason).isEqualTo(expectedReason);
   }
@@ -104,6 +105,32 @@ class ReferenceRejectionsTest {
         .isEqualTo(Reason.UNKNOWN_ORDER);
 
     assertThat(getReason(order)).isEqualTo(Reason.UNKNOWN_INSTRUMENT);
+  }
+
+  @Test
+  void shouldKeepTheResultOfACancelThatPrecedesARejectionForTheLetterCase() {
+    openListing();
+    OrderRequest order = createBuy("a", 1, 100).setInstrumentId(NEW_INSTRUMENT_ID).setTradingDay(1);
+    getReason(createCancel("b", "a").setInstrumentId(NEW_INSTRUMENT_ID));
+    assertThat(getReason(order)).isEqualTo(Reason.CANCELLED_BEFORE_ARRIVAL);
+    shard.applyEntry(
+        ShardEntries.encodeRejection(ReferenceRejection.forUnlistedInstrument(order, "new")));
+    getReason(createCancel("c", "a").setInstrumentId(NEW_INSTRUMENT_ID));
+
+    assertThat(getReason(order)).isEqualTo(Reason.CANCELLED_BEFORE_ARRIVAL);
+  }
+
+  @Test
+  void shouldNotExecuteARejectedOrderOfAnotherInterfaceThatIsRebuiltForFix() {
+    openListing();
+    OrderRequest order = createBuy("a", 1, 100).setInstrumentId(NEW_INSTRUMENT_ID);
+    shard.applyEntry(
+        ShardEntries.encodeRejection(ReferenceRejection.forUnlistedInstrument(order, "new")));
+    shard.announceDays(1, 0, Timestamps.NONE);
+
+    order.setTransactTimeUs(100).setTradingDay(2, DaySource.TRANSACT_TIME);
+
+    assertThat(getReason(numberRequest(order, 1, 1))).isEqualTo(Reason.TRADING_DAY_REQUIRED);
   }
 
   @Test

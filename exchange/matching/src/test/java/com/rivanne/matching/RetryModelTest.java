@@ -24,9 +24,10 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Runs every short history, and a seeded sample of longer ones, of requests under one order ID,
- * with lost requests, lost results, retries, closes and archivings. The model knows which attempts
- * belong to one request and when it was created, which the shard must infer. Histories with the
- * same closes and archivings share a shard, each as another firm.
+ * with lost requests, lost and late results, retries, refusals, closes and archivings. The longer
+ * ones add fast clocks and an upgrade. The model knows which attempts belong to one request and
+ * when it was created, which the shard must infer. Histories with the same closes and archivings
+ * share a shard, each as another firm.
  */
 class RetryModelTest {
   private static final int CLUSTER_VERSION =
@@ -39,7 +40,8 @@ class RetryModelTest {
     FIX,
     OTHER_FIX,
     NAMED_DAY,
-    SESSION_DAY
+    SESSION_DAY,
+    UNKNOWN_DAY
   }
 
   private enum Content {
@@ -51,7 +53,9 @@ class RetryModelTest {
   private enum Loss {
     NONE,
     REQUEST,
-    RESULT
+    RESULT,
+    /** A FIX engine confirms the result only after its application has retried. */
+    LATE_RESULT
   }
 
   private enum Retry {
@@ -61,7 +65,9 @@ class RetryModelTest {
     RESENT,
     /** Built again for a FIX session, with a new transact time. */
     REBUILT,
-    REBUILT_FOR_OTHER_FIX
+    REBUILT_FOR_OTHER_FIX,
+    /** As {@link #REBUILT}, on a connection that has not yet confirmed the last close. */
+    REBUILT_IN_TRANSIT
   }
 
   /** What happens before a step. */
@@ -70,6 +76,13 @@ class RetryModelTest {
     CLOSE,
     ARCHIVE,
     CLOSE_AND_ARCHIVE
+  }
+
+  private enum Variant {
+    PLAIN,
+    FAST_CLOCK,
+    /** Cluster version 5 decides the first step. */
+    UPGRADE
   }
 
   private sealed interface Step {}
@@ -82,15 +95,23 @@ class RetryModelTest {
 
   private static final class Request {
     private final Create step;
-    private final int day;
+    private final boolean precedesUpgrade;
+    private final int firstDay;
+    // The day of the last creation, which for a request without a result can be a rebuilt retry.
+    private int day;
     private final OrderRequest firstAttempt = new OrderRequest();
     private @Nullable Answer result;
     // The day in the attempt that got the result. An older copy may belong to an archived day.
     private int resultAttemptDay;
+    private int resultOpenDay;
+    // An attempt with the first transact time or day then selects another use, or none.
+    private boolean hasRebuiltResult;
     // Whether the sender has seen a final result. It then builds no new attempt.
     private boolean isAnswered;
 
-    Request(Create step, int day) {
+    Request(Create step, int day, boolean precedesUpgrade) {
+      this.precedesUpgrade = precedesUpgrade;
+      firstDay = day;
       this.step = step;
       this.day = day;
     }
@@ -100,16 +121,28 @@ class RetryModelTest {
   private static final class Session {
     private long number = 1L << RequestNumbers.POSITION_BITS;
     private long previousConfirmedNumber;
+    // The first number whose confirmation is late, if any.
+    private long lateNumber = Long.MAX_VALUE;
+    private boolean hasResultInRange;
 
     void stampRequest(OrderRequest request, long key) {
-      Requests.numberRequest(request, ++number, number)
+      Requests.numberRequest(request, ++number, Math.min(number, lateNumber))
           .setExtensionValue(ExtensionField.SESSION_KEY, key)
           .setExtensionValue(ExtensionField.PREVIOUS_CONFIRMED_NUMBER, previousConfirmedNumber);
     }
 
-    void loseLatestResult() {
-      previousConfirmedNumber = number;
+    void endRequest(Loss loss) {
+      if (loss == Loss.NONE || loss == Loss.LATE_RESULT) {
+        hasResultInRange = true;
+        lateNumber = loss == Loss.NONE ? lateNumber : Math.min(number, lateNumber);
+        return;
+      }
+      if (hasResultInRange) {
+        previousConfirmedNumber = Math.min(number, lateNumber);
+      }
       number = (RequestNumbers.getRange(number) + 1) << RequestNumbers.POSITION_BITS;
+      lateNumber = Long.MAX_VALUE;
+      hasResultInRange = false;
     }
   }
 
@@ -118,6 +151,7 @@ class RetryModelTest {
   private int openDay;
   private int archivedDay;
   private long timeUs;
+  private boolean precedesUpgrade;
 
   @Test
   void shouldKeepPromisesInEveryHistoryOfThreeSteps() {
@@ -133,7 +167,8 @@ class RetryModelTest {
         for (int start = 0; start < histories.size(); start += FIRM_COUNT) {
           runHistories(
               histories.subList(start, Math.min(start + FIRM_COUNT, histories.size())),
-              List.of(DayChange.NONE, first, second));
+              List.of(DayChange.NONE, first, second),
+              Variant.PLAIN);
         }
       }
     }
@@ -151,7 +186,8 @@ class RetryModelTest {
               .toList();
       runHistories(
           Stream.generate(() -> drawHistory(changes.size(), random)).limit(FIRM_COUNT).toList(),
-          changes);
+          changes,
+          Variant.values()[run % Variant.values().length]);
     }
     assertThat(examplesByViolation).isEmpty();
   }
@@ -175,7 +211,9 @@ class RetryModelTest {
       for (Content content : Content.values()) {
         // The other first steps are symmetric to these.
         if (!history.isEmpty() || (sender != Sender.OTHER_FIX && content != Content.OTHER_ORDER)) {
-          Stream.of(Loss.values()).forEach(loss -> steps.add(new Create(sender, content, loss)));
+          Stream.of(Loss.values())
+              .filter(loss -> loss != Loss.LATE_RESULT || isFix(sender))
+              .forEach(loss -> steps.add(new Create(sender, content, loss)));
         }
       }
     }
@@ -188,15 +226,18 @@ class RetryModelTest {
     return steps;
   }
 
-  private void runHistories(List<List<Step>> histories, List<DayChange> changes) {
+  private void runHistories(List<List<Step>> histories, List<DayChange> changes, Variant variant) {
     var config = new ShardConfig(histories.size(), TestShard.INSTRUMENTS, ShardLimits.DEFAULT);
-    shard = new TestShard(1, config, CLUSTER_VERSION);
+    precedesUpgrade = variant == Variant.UPGRADE;
+    shard = new TestShard(1, config, precedesUpgrade ? ClusterVersions.V5 : CLUSTER_VERSION);
     openDay = 1;
     archivedDay = 0;
     timeUs = DAY_US;
     shard.announceDays(0, 0, timeUs);
     List<Firm> firms =
-        IntStream.range(0, histories.size()).mapToObj(index -> new Firm(index + 1)).toList();
+        IntStream.range(0, histories.size())
+            .mapToObj(index -> new Firm(index + 1, variant))
+            .toList();
     for (int stepIndex = 0; stepIndex < changes.size(); stepIndex++) {
       DayChange change = changes.get(stepIndex);
       timeUs += 1_000_000;
@@ -215,20 +256,28 @@ class RetryModelTest {
         firm.runStep(change, histories.get(firm.id - 1).get(stepIndex));
       }
       shard.takeReports();
+      if (precedesUpgrade) {
+        precedesUpgrade = false;
+        shard.applyEntry(ShardEntries.encodeRaiseVersion(CLUSTER_VERSION));
+      }
     }
   }
 
   private final class Firm {
     private final int id;
+    private final long clockLeadUs;
     private final List<Request> requests = new ArrayList<>();
     private final List<Object> trace = new ArrayList<>();
     private final Session[] sessions = {new Session(), new Session()};
     // Set once the history has two requests that nothing tells apart, or a retry that no firm
     // sends.
     private boolean isAbandoned;
+    private boolean hasRefusal;
 
-    Firm(int id) {
+    Firm(int id, Variant variant) {
       this.id = id;
+      clockLeadUs = variant == Variant.FAST_CLOCK ? DAY_US / 24 : 0;
+      trace.add(variant);
     }
 
     void runStep(DayChange change, Step step) {
@@ -250,16 +299,18 @@ class RetryModelTest {
               .anyMatch(
                   other ->
                       other.step.content() == step.content()
-                          && (other.day == openDay || step.sender() == Sender.SESSION_DAY));
+                          && (other.day == openDay || isUndated(step.sender())));
       if (isAbandoned) {
         return;
       }
-      Request request = new Request(step, openDay);
+      Request request = new Request(step, openDay, precedesUpgrade);
       OrderRequest attempt = request.firstAttempt.copyFrom(createContent(step.content()));
       switch (step.sender()) {
-        case FIX, OTHER_FIX -> stampFixRequest(attempt.setTransactTimeUs(timeUs), step.sender());
+        case FIX, OTHER_FIX ->
+            stampFixRequest(attempt.setTransactTimeUs(timeUs + clockLeadUs), step.sender());
         case NAMED_DAY -> attempt.setTradingDay(openDay, DaySource.CALLER);
         case SESSION_DAY -> attempt.setTradingDay(openDay, DaySource.SESSION);
+        case UNKNOWN_DAY -> attempt.setTradingDay(openDay, DaySource.UNKNOWN);
       }
       boolean mustExecute = mustExecute(step);
       requests.add(request);
@@ -270,54 +321,80 @@ class RetryModelTest {
             !mustExecute || (answer.reason() == Reason.NONE && answer.day() == openDay),
             "a new order is not executed");
       }
-      if (step.loss() != Loss.NONE && isFix(step.sender())) {
-        sessions[step.sender().ordinal()].loseLatestResult();
+      if (isFix(step.sender()) && !precedesUpgrade) {
+        sessions[step.sender().ordinal()].endRequest(step.loss());
       }
     }
 
-    /** An engine that has seen all its results can restart its IDs. */
+    /** An order that cannot be the retry of any earlier request must trade. */
     private boolean mustExecute(Create step) {
       return step.content() != Content.CANCEL
-          && step.sender() != Sender.SESSION_DAY
-          // A request carries the confirmations of only two ranges.
-          && requests.stream().filter(other -> other.step.loss() != Loss.NONE).count() <= 1
+          && !isUndated(step.sender())
           && requests.stream()
-              .filter(other -> other.result != null)
               .allMatch(
                   other ->
-                      other.result.day() < openDay
-                          && (step.sender() == Sender.NAMED_DAY
-                              || (other.step.sender() == step.sender()
-                                  && other.step.loss() == Loss.NONE)
-                              || (other.step.content() != step.content()
-                                  && other.step.content() != Content.CANCEL)));
+                      (other.result == null || other.resultOpenDay < openDay)
+                          && (step.sender() == Sender.NAMED_DAY || !mayRepeat(step, other)));
+    }
+
+    private boolean mayRepeat(Create step, Request other) {
+      if (other.result == null) {
+        return hasRefusal && other.step.content() == step.content();
+      }
+      if (other.precedesUpgrade && other.resultOpenDay <= archivedDay) {
+        return !hasAllReports(step.sender()) || hasRefusal || !isFix(other.step.sender());
+      }
+      boolean isConfirmed =
+          other.step.sender() == step.sender()
+              && other.step.loss() == Loss.NONE
+              && !hasRefusal
+              && (other.precedesUpgrade
+                  ? hasAllReports(step.sender()) && other.result.reason() == Reason.NONE
+                  : requests.stream().noneMatch(late -> late.step.loss() == Loss.LATE_RESULT));
+      // The order of a cancel that came first has any terms, and no result.
+      return other.step.content() == Content.CANCEL
+          ? other.result.reason() != Reason.NONE
+              && !(isConfirmed && other.resultOpenDay <= archivedDay)
+          : other.step.content() == step.content() && !isConfirmed;
     }
 
     private void repeatRequest(Request request, Retry retry) {
       OrderRequest attempt = new OrderRequest().copyFrom(request.firstAttempt);
-      boolean isRebuilt = retry == Retry.REBUILT || retry == Retry.REBUILT_FOR_OTHER_FIX;
+      boolean isRebuilt = retry != Retry.DELAYED && retry != Retry.RESENT;
       Sender sender = request.step.sender();
+      // No connection outlasts an upgrade.
+      isAbandoned =
+          isRebuilt ? request.isAnswered : retry == Retry.DELAYED && request.precedesUpgrade;
+      if (isAbandoned) {
+        return;
+      }
       if (isRebuilt) {
-        // A rebuilt request that never arrived is a new one, in all that the venue can know.
-        if (request.isAnswered || request.result == null || isForgotten(request)) {
-          isAbandoned = true;
-          return;
+        sender = retry == Retry.REBUILT_FOR_OTHER_FIX ? Sender.OTHER_FIX : Sender.FIX;
+        stampFixRequest(attempt.setTransactTimeUs(timeUs + clockLeadUs), sender);
+        if (retry == Retry.REBUILT_IN_TRANSIT) {
+          attempt.setTradingDay(Math.max(request.day, openDay - 1), DaySource.TRANSACT_TIME);
         }
-        attempt.setTransactTimeUs(timeUs);
-        stampFixRequest(attempt, retry == Retry.REBUILT ? Sender.FIX : Sender.OTHER_FIX);
       } else if (retry == Retry.RESENT && isFix(sender)) {
         stampFixRequest(attempt, sender);
+      } else if (retry == Retry.RESENT && sender == Sender.UNKNOWN_DAY) {
+        attempt.setTradingDay(openDay, DaySource.UNKNOWN);
       }
       Answer answer = submitAttempt(request, attempt, isRebuilt);
       request.isAnswered |= answer.reason().getStatus().isFinal();
+      if (isFix(sender) && retry != Retry.DELAYED) {
+        Session session = sessions[sender.ordinal()];
+        session.endRequest(Loss.NONE);
+        if (isRebuilt
+            && session.lateNumber == getNumber(request.firstAttempt)
+            && isOnlyLate(request)) {
+          session.lateNumber = Long.MAX_VALUE;
+        }
+      }
     }
 
-    /** Of the other interfaces, a shard keeps only the uses of IDs, and only until an archiving. */
-    private boolean isForgotten(Request request) {
-      return !isFix(request.step.sender())
-          && (request.result.day() <= archivedDay
-              || request.result.reason() == Reason.DUPLICATE_CLIENT_ORDER_ID
-              || request.result.reason() == Reason.CANCELLED_BEFORE_ARRIVAL);
+    private boolean isOnlyLate(Request request) {
+      return requests.stream()
+          .allMatch(other -> other.equals(request) == (other.step.loss() == Loss.LATE_RESULT));
     }
 
     private Answer submitAttempt(Request request, OrderRequest attempt, boolean isRebuilt) {
@@ -325,15 +402,20 @@ class RetryModelTest {
       Answer answer = new Answer(result.reason(), result.orderId(), shard.getLastResultDay());
       trace.add(answer);
       boolean isFinal = answer.reason().getStatus().isFinal();
+      hasRefusal |= !isFinal;
       Answer first = request.result;
       if (first == null) {
         if (isFinal) {
-          checkFirstResult(request, answer);
+          request.day = isRebuilt ? openDay : request.day;
+          checkFirstResult(request, answer, isRebuilt);
           isAbandoned |= isResultOfEqualRequest(request, answer);
           request.result = answer;
+          request.resultOpenDay = openDay;
           request.resultAttemptDay = attempt.getTradingDay();
+          request.hasRebuiltResult = isRebuilt;
         }
       } else if (isRebuilt
+          || request.hasRebuiltResult
           || first.day() <= archivedDay
           || attempt.getTradingDay() < Math.min(request.resultAttemptDay, archivedDay + 1)) {
         check(
@@ -342,15 +424,24 @@ class RetryModelTest {
       } else {
         check(
             (answer.reason() == first.reason() && answer.orderId() == first.orderId())
-                // Without a day of its own, it cannot be told from a request of the day that has
-                // reused its ID.
-                || (request.step.sender() == Sender.SESSION_DAY
-                    && first.reason() != Reason.NONE
-                    && answer.day() > first.day()
-                    && (answer.reason() != Reason.NONE || isResultOfEqualRequest(request, answer))),
+                || isAttemptOfEqualRequest(request, attempt),
             "a final result is withdrawn");
       }
       return answer;
+    }
+
+    /** An undated attempt is also that of an equal request, if that one's day may be its own. */
+    private boolean isAttemptOfEqualRequest(Request request, OrderRequest attempt) {
+      return isUndated(request.step.sender())
+          && requests.stream()
+              .anyMatch(
+                  other ->
+                      !other.equals(request)
+                          && other.step.content() == request.step.content()
+                          && other.result != null
+                          && (request.step.sender() == Sender.UNKNOWN_DAY
+                              || other.firstDay
+                                  <= Math.max(attempt.getTradingDay(), request.resultOpenDay)));
     }
 
     private boolean isResultOfEqualRequest(Request request, Answer answer) {
@@ -360,7 +451,7 @@ class RetryModelTest {
                   other.step.content() == request.step.content() && answer.equals(other.result));
     }
 
-    private void checkFirstResult(Request request, Answer answer) {
+    private void checkFirstResult(Request request, Answer answer, boolean isRebuilt) {
       if (answer.reason() != Reason.NONE || isResultOfEqualRequest(request, answer)) {
         return;
       }
@@ -370,29 +461,62 @@ class RetryModelTest {
                 .filter(other -> other.result != null && other.result.orderId() == answer.orderId())
                 .min(Comparator.comparingInt(other -> other.day))
                 .orElseThrow();
-        // A session's day says that IDs are unique across days, so the cancel means that order.
         check(
-            order.day <= request.day || order.step.sender() == Sender.SESSION_DAY,
+            order.firstDay <= request.day || meansOnlyUse(request, order),
             "a cancel hits a later day's order");
       } else {
         check(
-            requests.stream().noneMatch(cancel -> hasCancelledFirst(cancel, request)),
+            requests.stream().noneMatch(cancel -> hasCancelledFirst(cancel, request, isRebuilt)),
             "an order is executed after its cancel");
       }
     }
 
-    private boolean hasCancelledFirst(Request cancel, Request order) {
+    /** A cancel without a day or a time has the bytes of a new one if no earlier day had the ID. */
+    private boolean meansOnlyUse(Request cancel, Request order) {
+      return (cancel.step.sender() == Sender.UNKNOWN_DAY
+              || (cancel.step.sender() == Sender.SESSION_DAY && isUndated(order.step.sender())))
+          && requests.stream()
+              .noneMatch(
+                  other ->
+                      other.step.content() != Content.CANCEL
+                          && other.result != null
+                          && other.resultOpenDay < openDay);
+    }
+
+    private boolean hasCancelledFirst(Request cancel, Request order, boolean isRebuilt) {
       return cancel.step.content() == Content.CANCEL
-          && cancel.day == order.day
-          && requests.indexOf(cancel) > requests.indexOf(order)
+          && cancel.day == order.firstDay
           && cancel.result != null
           && cancel.result.reason() == Reason.UNKNOWN_ORDER
-          && !(isFix(order.step.sender()) && isForgotten(cancel));
+          && !isForgottenRejection(cancel)
+          // After an archiving, a confirmed cancel cannot tell an order from the next day's.
+          && (cancel.result.day() > archivedDay
+              || !(isFix(cancel.step.sender()) || cancel.hasRebuiltResult)
+              || (!isRebuilt && requests.indexOf(cancel) > requests.indexOf(order)));
+    }
+
+    /** Cluster version 5 keeps no hash, and a rejection has no report. */
+    private boolean isForgottenRejection(Request request) {
+      return request.precedesUpgrade
+          && request.result.reason() != Reason.NONE
+          && request.result.day() <= archivedDay;
+    }
+
+    /** The other session has started after the upgrade. */
+    private boolean hasAllReports(Sender sender) {
+      return sender == Sender.FIX
+          && requests.stream()
+              .allMatch(other -> other.result == null || other.step.loss() == Loss.NONE);
     }
 
     private void stampFixRequest(OrderRequest request, Sender sender) {
       request.setTradingDay(openDay, DaySource.TRANSACT_TIME);
-      sessions[sender.ordinal()].stampRequest(request, 2L * id + sender.ordinal());
+      if (!precedesUpgrade) {
+        sessions[sender.ordinal()].stampRequest(request, 2L * id + sender.ordinal());
+        request.setExtensionValue(
+            ExtensionField.CONFIRMED_SEQUENCE,
+            hasAllReports(sender) ? shard.getState().getHistory().getLastSequence() : 0);
+      }
     }
 
     private OrderRequest createContent(Content content) {
@@ -406,9 +530,20 @@ class RetryModelTest {
     private void check(boolean holds, String violation) {
       if (!holds) {
         isAbandoned = true;
-        examplesByViolation.computeIfAbsent(violation, _ -> trace.toString());
+        examplesByViolation.merge(
+            violation,
+            trace.toString(),
+            (old, added) -> added.length() < old.length() ? added : old);
       }
     }
+  }
+
+  private static long getNumber(OrderRequest request) {
+    return request.getExtensionValue(ExtensionField.REQUEST_NUMBER);
+  }
+
+  private static boolean isUndated(Sender sender) {
+    return sender == Sender.SESSION_DAY || sender == Sender.UNKNOWN_DAY;
   }
 
   private static boolean isFix(Sender sender) {

@@ -531,15 +531,15 @@ class TradingDaysTest {
 
   @Test
   void shouldNotApplyTheRejectionOfALaterDayToAnArchivedOrderWithEqualTerms() {
-    assertAccepted(submitUndated(createOrder("5")), 1);
+    Answer first = submitUndated(createOrder("5"));
     closeDay();
     submitNamed(createOrder("5").setQuantity(9), 2);
-    Answer rejection = submitUndated(createOrder("5"));
+    assertThat(submitUndated(createOrder("5"))).isEqualTo(first);
     archiveThrough(1);
 
     assertThat(submitRequest(createOrder("5").setTradingDay(1, DaySource.UNKNOWN)))
         .isEqualTo(createRefusal(Reason.TRADING_DAY_REQUIRED));
-    assertThat(submitUndated(createOrder("5"))).isEqualTo(rejection);
+    assertThat(submitUndated(createOrder("5")).reason()).isEqualTo(Reason.TRADING_DAY_REQUIRED);
   }
 
   @Test

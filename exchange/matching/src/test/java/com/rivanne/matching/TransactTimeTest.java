@@ -10,6 +10,7 @@ import com.rivanne.codec.ClusterVersions;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.index.HashKey;
 import com.rivanne.protocol.DaySource;
+import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.OrderType;
@@ -20,9 +21,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shard's rules for the transact time, the expected order ID and resolve-only requests. */
 class TransactTimeTest {
@@ -132,8 +133,6 @@ class TransactTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "No shard keeps the archived IDs; see journal/bugs/fix/retry-with-a-new-transact-time.md")
   void retryOfAnArchivedOrderOfAnotherInterfaceIsNotExecuted() {
     assertAccepted(submitRequest(createOrder("1"), DaySource.UNKNOWN, 1));
     closeDay();
@@ -142,22 +141,108 @@ class TransactTimeTest {
     assertThat(submitTimed(createOrder("1"), 100)).isEqualTo(DAY_REQUIRED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 2, NONE", "0, 1, TRADING_DAY_REQUIRED", "2, 2, TRADING_DAY_REQUIRED"})
+  void cancelWithTheIdsOfOneOfVersion5NeedsItsReport(
+      long skippedSequence, long confirmedSequence, Reason expectedReason) {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    shard.submitRequest(createOrder("1").setTransactTimeUs(100).setTradingDay(1));
+    shard.submitRequest(createCancel("2", "1").setTransactTimeUs(101).setTradingDay(1));
+    closeDay();
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+    shard.restartFromSnapshot();
+    assertAccepted(submitTimed(createOrder("1").setQuantity(2), 200));
+
+    OrderRequest cancel = setReports(createCancel("2", "1"), skippedSequence, confirmedSequence);
+
+    assertThat(submitTimed(cancel, 201).reason()).isEqualTo(expectedReason);
+  }
+
   @Test
-  @ExpectedToFail("Version 5 logs no session; see journal/bugs/fix/refusals-after-a-close.md")
-  void cancelWithTheIdsOfAConfirmedOneOfVersion5IsExecuted() {
-    for (int day = 1; day <= 2; day++) {
-      OrderRequest order = createOrder("1").setQuantity(day).setTransactTimeUs(100L * day);
-      OrderRequest cancel = createCancel("2", "1").setTransactTimeUs(100L * day + 1);
-      for (OrderRequest request : List.of(order, cancel)) {
-        // Only the requests of day 2 have a session key.
-        if (day == 2) {
-          Requests.numberRequest(request, ++requestNumber, requestNumber);
-        }
-        request.setTradingDay(day, DaySource.TRANSACT_TIME);
-        assertThat(shard.submitRequest(request).reason()).isEqualTo(Reason.NONE);
-      }
-      closeDay();
+  void archivedIdOfVersion5IsReusedOnlyByASessionThatHasItsReports() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    for (String id : List.of("1", "2", "3")) {
+      submitRequest(createOrder(id), DaySource.UNKNOWN, 1);
     }
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+    closeDay();
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+
+    assertThat(submitTimed(setReports(createOrder("1"), 1, 6), 100)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(setReports(createOrder("2"), 0, 2), 101)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(setReports(createOrder("2"), 0, 6), 102)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(setReports(createOrder("3"), 0, 3), 103));
+    assertAccepted(submitTimed(createOrder("4"), 104));
+    assertAccepted(submitTimed(createOrder("1").setFirm(2), 105));
+  }
+
+  @Test
+  void archivedIdBeyondTheHashesIsReusedOnlyByASessionThatHasItsReports() {
+    int count = UnnumberedRequests.MAX_COUNT_PER_SPACE;
+    submitTimed(createOrder("text"), 100);
+    for (int id = 1; id <= count + 3; id++) {
+      submitRequest(createOrder(Integer.toString(id)), DaySource.UNKNOWN, 1);
+    }
+    closeDay();
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+    long lastSequence = shard.getState().getHistory().getDays().getArchivedSequence();
+
+    OrderRequest hashed = setReports(createOrder("1"), 0, lastSequence);
+    OrderRequest skipped = setReports(createOrder("" + (count + 1)), count + 2, lastSequence);
+    OrderRequest unconfirmed = setReports(createOrder("" + (count + 2)), 0, lastSequence - 1);
+    for (OrderRequest retry : List.of(hashed, skipped, unconfirmed)) {
+      assertThat(submitTimed(retry, 200)).isEqualTo(DAY_REQUIRED);
+    }
+    assertAccepted(
+        submitTimed(setReports(createOrder("" + (count + 3)), count + 1, lastSequence), 201));
+    assertAccepted(submitTimed(createOrder("text"), 202));
+  }
+
+  @Test
+  void duplicateBeyondTheRecordsIsNotExecutedUntilItsDayIsArchived() {
+    int count = UnnumberedRequests.MAX_COUNT_PER_SPACE + 2;
+    for (int quantity = 1; quantity <= count; quantity++) {
+      submitRequest(createOrder("1").setQuantity(quantity), DaySource.CALLER, 1);
+    }
+    closeDay();
+    shard.restartFromSnapshot();
+
+    assertThat(submitTimed(createOrder("1").setQuantity(count), 100)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createOrder("2"), 101));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, NONE",
+    "500000, NONE",
+    "499000, TRADING_DAY_REQUIRED",
+    "-1000000, TRADING_DAY_REQUIRED"
+  })
+  void truncatedTimeOfACancelStandsForItsInterval(long offsetUs, Reason expectedReason) {
+    submitTimed(createOrder("1"), HOUR_US);
+    shardTimeUs = HOUR_US;
+    closeDay();
+    assertAccepted(submitTimed(createOrder("1"), 2 * HOUR_US + 500_500));
+
+    assertThat(submitTimed(createCancel("2", "1"), 2 * HOUR_US + offsetUs).reason())
+        .isEqualTo(expectedReason);
+  }
+
+  @Test
+  void cancelOfAnOrderOfAnotherInterfaceNeedsTheOrderIdOnlyIfAnEarlierDayHadItsId() {
+    submitRequest(createOrder("5"), DaySource.CALLER, 1);
+    shardTimeUs = HOUR_US;
+    closeDay();
+    Answer reused = submitRequest(createOrder("5"), DaySource.CALLER, 2);
+    Answer unused = submitRequest(createOrder("1"), DaySource.CALLER, 2);
+
+    assertThat(submitTimed(createCancel("2", "1"), HOUR_US + 1)).isEqualTo(unused);
+    assertThat(submitTimed(createCancel("3", "5"), HOUR_US + 2)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitRequest(createCancel("4", "5"), DaySource.UNKNOWN, 2)).isEqualTo(DAY_REQUIRED);
+    assertThat(submitTimed(createCancel("3", "5").setExpectedOrderId(reused.value()), HOUR_US + 3))
+        .isEqualTo(reused);
   }
 
   @Test
@@ -205,7 +290,6 @@ class TransactTimeTest {
   }
 
   @Test
-  @ExpectedToFail("That order has no transact time; see journal/bugs/fix/open-retry-cases.md")
   void lostCancelOfAFastClockDoesNotHitALaterOrderOfAnotherInterface() {
     shardTimeUs = HOUR_US;
     closeDay();
@@ -319,6 +403,13 @@ class TransactTimeTest {
 
   private static OrderRequest createOrder(String id) {
     return createBuy(id, 1, 100);
+  }
+
+  private static OrderRequest setReports(
+      OrderRequest request, long skippedSequence, long confirmedSequence) {
+    return request
+        .setExtensionValue(ExtensionField.SKIPPED_SEQUENCE, skippedSequence)
+        .setExtensionValue(ExtensionField.CONFIRMED_SEQUENCE, confirmedSequence);
   }
 
   private Answer assertAccepted(Answer answer) {

@@ -63,13 +63,20 @@ class UnconfirmedRequestsTest {
   }
 
   @Test
-  void shouldKeepARefusalUntilTheClose() {
+  void shouldKeepARefusalUntilTheCloseAfterItsConfirmedResult() {
     requests.addRefusal(createOrder(1));
     restartFromSnapshot();
 
     assertThat(requests.mightRepeatClosedDay(createOrder(1))).isTrue();
     assertThat(requests.mightRepeatClosedDay(createOrder(1).setQuantity(2))).isFalse();
     requests.endDay();
+    assertThat(requests.mightRepeatClosedDay(createOrder(1))).isTrue();
+    requests.addRequest(createOrder(1));
+    restartFromSnapshot();
+    requests.endDay();
+    assertThat(requests.mightRepeatClosedDay(createOrder(1))).isTrue();
+    requests.applyConfirmations(
+        createOrder(2).setExtensionValue(ExtensionField.CONFIRMED_NUMBER, 2));
     assertThat(requests.mightRepeatClosedDay(createOrder(1))).isFalse();
   }
 

@@ -3,13 +3,16 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.client.Request;
 import com.rivanne.cluster.day.DayCommand;
+import com.rivanne.protocol.Side;
+import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests with the ID and the terms of a closed day's request, and a new TransactTime. */
 class FixRebuiltRetryTest extends FixScenario {
@@ -43,9 +46,56 @@ class FixRebuiltRetryTest extends FixScenario {
     proposeDayCommand(DayCommand.Type.CLOSE, 2);
     runFor(10);
     buyer.received.clear();
+    assertAnswers(buyer, ORDER, "58=" + UNKNOWN);
+    assertAnswers(buyer, ORDER + "|7005=3", "150=0");
+    proposeDayCommand(DayCommand.Type.CLOSE, 3);
+    runFor(10);
     // After an archiving, the report that would confirm the order is gone.
     boolean isConfirmed = !archives && !gatewayFails;
     assertAnswers(buyer, ORDER, isConfirmed ? "150=0" : "58=" + UNKNOWN);
+  }
+
+  @Test
+  void shouldNotExecuteSecondRetryAfterRefusalForAnotherSessionsClock() {
+    var other = logOn("OTHER", "RIVANNE", Map.of(7001, "1"));
+    other.clockError = Duration.ofSeconds(40);
+    buyer.dropInput();
+    buyer.sendMessage(ORDER);
+    other.sendMessage(ORDER.replace("11=a", "11=b"));
+    runFor(1);
+    disconnectBuyer();
+    closeFirstDay(false);
+    logOnWithReset();
+    buyer.sendMessage(ORDER);
+    runFor(40);
+
+    assertThat(countAnswers(58, UNKNOWN)).isOne();
+    assertAnswers(buyer, ORDER, "58=" + UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RESUME, 150=0", "OLDEST, 150=0", "NOW, 58=" + UNKNOWN})
+  void shouldRestartIdsBesideManyOfAnotherInterfaceOnlyWithEveryReport(
+      String reportStart, String expectedAnswer) {
+    String order = ORDER + "|59=3";
+    assertAnswers(buyer, order, "150=0", "150=4");
+    disconnectBuyer();
+    var client = connectJavaClient();
+    for (int index = 0; index < 1100; index++) {
+      var request =
+          Request.createLimitOrder(1, "java" + index, "SIM0", Side.BUY, BigDecimal.TEN, 1);
+      waitUntil(client.submitRequest(request)::isDone);
+    }
+    buyer.logonFields.put(7003, reportStart);
+    logOnWithReset();
+    runFor(5);
+    closeFirstDay(true);
+
+    buyer.received.clear();
+    buyer.sendMessage(order);
+    runFor(3);
+
+    assertThat(selectFields(buyer.received.getFirst(), expectedAnswer)).isEqualTo(expectedAnswer);
   }
 
   @Test
@@ -93,7 +143,6 @@ class FixRebuiltRetryTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail("A request carries two ranges; see journal/bugs/fix/refusals-after-a-close.md")
   void shouldKeepConfirmationAfterLostAnswersOfAnotherShard() {
     assertConfirmationOutlastsLostAnswers("35=F|11=c%d|41=x|55=SIM1|54=1");
   }

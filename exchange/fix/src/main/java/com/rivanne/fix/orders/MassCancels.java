@@ -42,13 +42,14 @@ final class MassCancels {
     answers.addRequest(request, Math.max(request.getWeight(), shardRequests.size()));
     List<MassCancelResult> results = new ArrayList<>();
     for (OrderRequest shardRequest : shardRequests) {
-      confirmations.stampRequest(shardRequest);
       int shard = referenceData.findShard(shardRequest);
+      confirmations.stampRequest(shardRequest, shard);
       // A later mass status waits for this.
       ShardQueues.Entry position = sequencer.reserveAnswer(shard);
       OrderSubmitter.ResultCallback callback =
           (reason, cancelledCount, day) -> {
             days.recordOpenDay(shard, day);
+            confirmations.onResult(shard, reason, request.tradingDay() < days.getOpenDay(shard));
             results.add(new MassCancelResult(massCancel, reason, cancelledCount, day));
             if (results.size() == shardRequests.size()) {
               if (hidesExecution(results)) {

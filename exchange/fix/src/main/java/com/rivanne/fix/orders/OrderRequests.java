@@ -47,7 +47,7 @@ final class OrderRequests {
   }
 
   void startRequest(OpenRequest open, OrderRequest order) {
-    confirmations.stampRequest(order);
+    confirmations.stampRequest(order, open.order().shard());
     TrackedRequest tracked = tracker.addRequest(open);
     submissions.addEntry(open.order().shard()).runInOrder(() -> submitRequest(tracked, order));
   }
@@ -87,6 +87,7 @@ final class OrderRequests {
     OrderSubmitter.ResultCallback callback =
         (reason, orderId, resultDay) -> {
           days.recordOpenDay(shard, resultDay);
+          confirmations.onResult(shard, reason, request.tradingDay() < days.getOpenDay(shard));
           if (resultDay > 0 && isRejectionOfNamedOrder(order, reason)) {
             // A later day can give OrigClOrdID to another order.
             tracked.open = tracked.open.withTradingDay(resultDay);

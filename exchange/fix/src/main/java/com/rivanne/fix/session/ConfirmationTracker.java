@@ -2,6 +2,7 @@ package com.rivanne.fix.session;
 
 import com.rivanne.fix.reports.ReportRelay;
 import com.rivanne.protocol.OrderRequest;
+import com.rivanne.protocol.Reason;
 import com.rivanne.transport.EventLoop;
 
 /**
@@ -14,6 +15,7 @@ public final class ConfirmationTracker {
 
   private final EventLoop loop;
   private final ReportRelay relay;
+  private final DeliveryTracker delivery;
   // What the initiator had confirmed when it sent its latest request.
   private ConfirmedRequests confirmed;
   // What it had confirmed when it sent the Heartbeat with heartbeatSequence.
@@ -26,7 +28,9 @@ public final class ConfirmationTracker {
   private int probedEndSequence = NO_PROBE;
   private int confirmedEndSequence;
 
-  public ConfirmationTracker(EventLoop loop, ReportRelay relay, ConfirmedRequests initial) {
+  public ConfirmationTracker(
+      EventLoop loop, ReportRelay relay, DeliveryTracker delivery, ConfirmedRequests initial) {
+    this.delivery = delivery;
     this.loop = loop;
     this.relay = relay;
     confirmed = initial;
@@ -43,9 +47,26 @@ public final class ConfirmationTracker {
   }
 
   /** Gives {@code request}, which is of the latest message, its number and the confirmations. */
-  public void stampRequest(OrderRequest request) {
+  public void stampRequest(OrderRequest request, int shard) {
     requestEndSequence = latestSequence + 1;
-    confirmed.stampRequest(request, latestSequence);
+    confirmed.stampRequest(request, shard, latestSequence);
+    long confirmedSequence = delivery.getConfirmedPoints().getReportSequences()[shard];
+    confirmed.reportRanges().stampRequest(request, shard, confirmedSequence);
+  }
+
+  /**
+   * Call for the last result of each stamped request. A shard records its refusal of a possible
+   * retry. If it has not seen the retry, the original must stay unconfirmed for the next one.
+   *
+   * @param mayCrossClose whether the request may have been sent before the latest close
+   */
+  public void onResult(int shard, Reason reason, boolean mayCrossClose) {
+    if (reason.endsRetries()) {
+      confirmed = confirmed.withShard(shard);
+      latest = latest.withShard(shard);
+    } else if (confirmed.awaitsEarlierReports() || mayCrossClose) {
+      onUnknownResult();
+    }
   }
 
   /** {@code oldestUnansweredSequence} is Integer.MAX_VALUE if every request has been answered. */

@@ -234,7 +234,19 @@ public record SessionState(
 
   /** Starts the reports anew, so that no ResendRequest leads back before {@code sequences}. */
   public SessionState withReportStart(long[] sequences, boolean mayRepeatReports) {
-    return withReports(ResumePoints.of(sequences), mayRepeatReports ? null : List.of());
+    long[] confirmedSequences = resumePoints.getReportSequences();
+    // A gap would keep a session of an earlier release from ever reusing one of its IDs.
+    boolean isCompleteEarlierSession =
+        confirmedRequests.sessionKey() == 0
+            && confirmedSequences.length > 0
+            && unconfirmedReports != null
+            && unconfirmedReports.isEmpty();
+    ReportRanges ranges =
+        isCompleteEarlierSession
+            ? confirmedRequests.reportRanges()
+            : confirmedRequests.reportRanges().restartReports(confirmedSequences, sequences);
+    return withReportRanges(ranges)
+        .withReports(ResumePoints.of(sequences), mayRepeatReports ? null : List.of());
   }
 
   /** Withdraws the confirmation of the reports from {@code messageSequence} on. */
@@ -253,10 +265,28 @@ public record SessionState(
       return withOnlyResumePoints(resumePoints.withoutInteriorPoint());
     }
     if (failedReplaces.isEmpty()) {
-      return null;
+      ReportRanges empty = ReportRanges.createEmpty(resumePoints.getReportSequences().length);
+      return confirmedRequests.reportRanges().equals(empty) ? null : withReportRanges(empty);
     }
     List<FailedReplace> laterReplaces = failedReplaces.subList(1, failedReplaces.size());
     return copyWith(nextOutboundSequence, refusals, laterReplaces, resumePoints, null);
+  }
+
+  private SessionState withReportRanges(ReportRanges ranges) {
+    return new SessionState(
+        nextInboundSequence,
+        firstUnreadSequence,
+        inboundDay,
+        nextOutboundSequence,
+        highestFillEpoch,
+        historyId,
+        firm,
+        unconfirmedRejects,
+        refusals,
+        confirmedRequests.withReportRanges(ranges),
+        failedReplaces,
+        resumePoints,
+        unconfirmedReports);
   }
 
   private SessionState withOnlyResumePoints(ResumePoints points) {
