@@ -7,5 +7,6 @@
 - [The load generator and its verifier](load-generator.md)
 - [Model checking](model-checking.md)
 - [Deterministic simulation](simulation.md)
+- [Schedules in the simulator's random runs](scheduled-runs.md)
 - [The one-hour soak](soak.md)
 - [System tests and the demo](system-tests.md)

@@ -47,7 +47,16 @@ public final class Simulation {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** The result of a run without violations. Two runs of one seed have one {@code fingerprint}. */
-  public record Outcome(long fingerprint, Coverage coverage) {}
+  public record Outcome(long fingerprint, Coverage coverage) {
+    /** The text of {@code results} must differ between runs that differ. */
+    static Outcome of(RunContext run, Object results) {
+      run.coverage()
+          .addCount("simulated milliseconds", Duration.ofNanos(run.getTimeNs()).toMillis());
+      return new Outcome(
+          (run.simulator().getEventCount() << Integer.SIZE) + results.toString().hashCode(),
+          run.coverage());
+    }
+  }
 
   private final RunContext run;
   private final SimulatedCluster cluster;
@@ -206,10 +215,7 @@ public final class Simulation {
         .getAuctionEpisodes()
         .forEach(episode -> run.coverage().countEvent("auction episode " + episode.type()));
     run.coverage().addCount("nets", reference.nets().size());
-    run.coverage().addCount("simulated milliseconds", Duration.ofNanos(run.getTimeNs()).toMillis());
-    long fingerprint =
-        (run.simulator().getEventCount() << Integer.SIZE) + reference.toString().hashCode();
-    return new Outcome(fingerprint, run.coverage());
+    return Outcome.of(run, reference);
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -15,6 +16,14 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Runs a whole cluster under seeded faults, and checks every promise.")
 public final class SimulationMain implements Callable<Integer> {
+  // A run with a schedule takes several times as long as one without.
+  private static final int SCHEDULED_SEED_INTERVAL = 10;
+
+  @Option(
+      names = "--scheduled",
+      description = "Give every seed a trading schedule, not only every tenth.")
+  private boolean allScheduled;
+
   @Option(names = "--seed", description = "The first seed.")
   private long firstSeed = 1;
 
@@ -70,7 +79,7 @@ public final class SimulationMain implements Callable<Integer> {
         offset = startedCount.getAndIncrement()) {
       long seed = firstSeed + offset;
       try {
-        recordOutcome(Simulation.runSeed(seed, tracing ? System.err::println : _ -> {}));
+        recordOutcome(runSeed(seed));
       } catch (AssertionError | RuntimeException failure) {
         System.err.println("seed " + seed + " failed: " + failure);
         if (tracing) {
@@ -78,6 +87,13 @@ public final class SimulationMain implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private Simulation.Outcome runSeed(long seed) {
+    Consumer<String> trace = tracing ? System.err::println : _ -> {};
+    return allScheduled || seed % SCHEDULED_SEED_INTERVAL == 0
+        ? ScheduledSimulation.runSeed(seed, trace)
+        : Simulation.runSeed(seed, trace);
   }
 
   private synchronized void recordOutcome(Simulation.Outcome outcome) {

@@ -77,10 +77,7 @@ class TradingScheduleTest {
   void shouldRunTheDayUnderRandomFaults(long seed) {
     startDay(seed);
     while (getElapsedSeconds() < CLOSE + MAX_SKEW_SECONDS) {
-      new FaultInjector(scenario.run, scenario.cluster).runFaults(Duration.ofSeconds(5));
-      scenario.cluster.findLostBytes().stream()
-          .filter(flip -> flip.hasDestroyedLastCopy(scenario.cluster))
-          .forEach(BitFlip::restoreByte);
+      scenario.runRandomFaults(Duration.ofSeconds(5));
       scenario.waitUntilUp();
     }
 

@@ -1,6 +1,6 @@
 package com.rivanne.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static com.rivanne.simulation.check.Violations.checkRule;
 
 import com.rivanne.archive.Archiver;
 import com.rivanne.audit.Audit;
@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** A simulated cluster under load, whose faults a test scripts. */
 final class Scenario {
@@ -52,7 +53,12 @@ final class Scenario {
   private final Workload workload;
 
   Scenario(long seed) {
-    run = new RunContext(new Simulator(seed), new History(), new Coverage(), _ -> {});
+    this(seed, _ -> {});
+  }
+
+  /** {@code trace} receives a line for each fault and phase. */
+  Scenario(long seed, Consumer<String> trace) {
+    run = new RunContext(new Simulator(seed), new History(), new Coverage(), trace);
     cluster = new SimulatedCluster(run);
     choices = run.createChoices();
     operator = cluster.openOperatorSession();
@@ -92,7 +98,8 @@ final class Scenario {
     var client = new CredentialClient(operator, TIMEOUT);
     Credential credential = Credential.forToken(name, name, SimulatedCluster.CREDENTIAL.firms());
     awaitResult(client.submitChange(new CredentialChange(credential, false)));
-    assertThat(awaitResult(client.refreshGateways())).isEmpty();
+    var outdatedGateways = awaitResult(client.refreshGateways());
+    checkRule(outdatedGateways.isEmpty(), "every gateway learns a new token", outdatedGateways);
     return name;
   }
 
@@ -139,7 +146,10 @@ final class Scenario {
     List<SimulatedClient> clients = workload.getTraders().stream().map(Trader::getClient).toList();
     RecoveryChecks checks = createRecoveryChecks();
     checks.checkClosed();
-    assertThat(clients).noneMatch(client -> client.getSession().isLoggedOn());
+    checkRule(
+        clients.stream().noneMatch(client -> client.getSession().isLoggedOn()),
+        "no client is logged on before the reopening",
+        clients);
     if (historyChanged) {
       clients.forEach(SimulatedClient::expectHistoryChange);
     }
@@ -181,6 +191,14 @@ final class Scenario {
     waitUntil(trader::isIdle);
   }
 
+  /** Runs and repairs faults, and puts back any byte whose last copy they have destroyed. */
+  void runRandomFaults(Duration duration) {
+    new FaultInjector(run, cluster).runFaults(duration);
+    cluster.findLostBytes().stream()
+        .filter(flip -> flip.hasDestroyedLastCopy(cluster))
+        .forEach(BitFlip::restoreByte);
+  }
+
   void stopWorkload() {
     workload.stop();
   }
@@ -197,7 +215,7 @@ final class Scenario {
   void waitUntil(BooleanSupplier condition) {
     long deadlineNs = run.getTimeNs() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
-      assertThat(run.getTimeNs()).as(cluster.getNodes()::toString).isLessThan(deadlineNs);
+      checkRule(run.getTimeNs() < deadlineNs, "progress within " + TIMEOUT, cluster.getNodes());
       runFor(POLL_INTERVAL);
     }
   }
@@ -214,7 +232,11 @@ final class Scenario {
     int reportCount = liveStream.reports().size();
     waitUntil(() -> liveStream.reports().size() > reportCount + 30);
     Subscription history = auditAndReadHistory();
-    assertThat(history.nets()).as("settled nets").isEqualTo(liveStream.nets());
+    checkRule(
+        history.nets().equals(liveStream.nets()),
+        "settled nets never change",
+        history.nets(),
+        liveStream.nets());
     return history;
   }
 
@@ -232,7 +254,7 @@ final class Scenario {
     waitUntilUp();
     AuditReport audit =
         awaitResult(new Audit(operator, TIMEOUT, operator.getEventLoop(), 2).runChecks());
-    assertThat(audit.findings()).isEmpty();
+    checkRule(audit.findings().isEmpty(), "the audit finds nothing", audit.findings());
     return history;
   }
 
