@@ -64,7 +64,7 @@ older than `c65f4d68`, and the build runs only one seed.
 | **Read ahead in the relay's queue** | Chosen. The order's next report gives its state before that report. If there is none up to the query's sequence, the query's state holds. |
 
 All 200 seeds pass with that. Without it, `FixOrderTest.shouldStateNoUnreportedStatusOfOrderFromBeforeLogon` fails, with no fault at all.
-Two cases still get the query's state: a queue of 1,024 reports, which pauses the stream, and an order whose acceptance is itself still queued.
+Two cases still got the query's state, and were [fixed later](../bugs/fix/fix-unknown-order-state.md): a queue of 1,024 reports, which pauses the stream, and an order whose acceptance is itself still queued.
 
 Two runs of these seeds gave no valid result. In one, the process was suspended for three minutes, and the eight cases that were running
 failed FIX's check of `SendingTime`, which uses the real clock. The other had 600 seeds in one JVM, and was stopped with a full heap of 20 GiB.

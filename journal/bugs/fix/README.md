@@ -70,3 +70,5 @@
 - [A FIX retry with a new TransactTime traded twice after a close](retry-with-a-new-transact-time.md)
 - [A token rotation executed a refused mass cancel and lost a fill](session-with-an-unknown-past.md)
 - [Tag 7005 was ignored behind a repeating group](trading-day-tag-behind-a-group.md)
+- [A FIX engine that the venue had logged out lost its orders at a silent gateway](engine-waits-for-a-silent-gateway.md)
+- [Unanswered requests get no answer after a sequence reset](answers-lost-at-a-reset.md)

@@ -17,15 +17,13 @@ grace period first would let orders execute after their session's cancellation.
 **Tests.** `FixDisconnectTest`. A first version sent orders, most of which the simulated gateway's small queue refuses.
 
 **Cost.** With held input, the final save follows the close by up to 4 s, so a Logon before that is a takeover, whose numbers jump.
-Cancel-on-disconnect starts up to 1 s later while shards keep answering, and about 0.2 s later behind a stalled shard.
+Cancel-on-disconnect at first started up to 1 s later while shards keep answering, and about 0.2 s later behind a stalled shard.
 Input that is still held after that time is only asked for again. So is input behind a Logon that was never answered.
 
-**Still open.** That delay breaks the promise that the cancellation follows within 0.2 s after a grace period that starts at the close. With a period of 1 ms, the simulator cancels
-after 0.15 s without held input, and after 1.15 s behind 6,300 requests. `FixDisconnectTest.shouldCancelDirectlyAfterGracePeriodBehindHeldInput` is expected to fail. No fix was built:
-
-- Discarding the held input after 0.1 s loses the mass cancel again.
-- A period that is shorter than the processing cannot end both on time and behind that input. A longer one could be backdated, but only a shard's leader measures it, so that needs a new
-  protocol message. Logging on again with the remaining period instead would replace the period of a later Logon on another gateway.
+**The delay, and its fix.** With a period of 1 ms, the simulator cancelled after 0.15 s without held input, and after 1.15 s behind 6,300 requests, against the promised 0.2 s.
+The session now reports the disconnect at once, and processes its input meanwhile. An order that follows the period's end starts another period, so the session reports the disconnect again
+behind its input, with the original time. The same input executes as before, but a held order can now be accepted after the first cancellations, and is then cancelled too.
+Discarding the held input instead would lose the mass cancel again. The test is `FixDisconnectTest.shouldCancelDirectlyAfterGracePeriodBehindHeldInput`.
 
 **Order across connections.** By reading, held requests can execute behind those of a new connection that resets the sequence numbers, as the requests of any connection that was taken over can. None executes
 twice, and no order across connections is promised. Ending the old session at the takeover would discard its mass cancel again. `docs/firms/fix.md` states the effect.

@@ -13,6 +13,6 @@ ends the search. The gateway then tries what it remembers and the `OrderID`, and
 **Options that lost.** The history does not index passive fills, so it cannot give the state at an earlier position.
 Without a limit, one query could cost a lookup for each of a firm's requests.
 
-**Tests.** `FixStatusOrderTest`. It does not reach the full queue, which takes the same refusal.
+**Tests.** `FixStatusOrderTest`, for the first case `shouldStateNoOrderWhoseAcceptanceFollowsALaterCancel`. It does not reach the full queue, which takes the same refusal.
 
 **Cost.** A query for the details of a rejected ID can take 256 lookups.

@@ -6,7 +6,7 @@ and each attempt was too low for the previous day's number. A test of the connec
 **Cause.** Only a stored Logon with `MsgSeqNum` 1 reset a session.
 
 **Fix.** A Logon that is too low resets the session if the history has changed, or if this gateway has received a reset for it that it did not accept. It remembers 4,096 of those.
-No resent cancel from before that Logon is executed.
+After a change of the history, no resent cancel from before that Logon is executed.
 
 **Still open.** If the reset reached no gateway that still runs, the next Logon looks like that of an engine with a stale store, which FIX requires the gateway to refuse.
 `FixReconnectTest.shouldAcceptLogonAfterResetThatReachedNoGateway` is expected to fail. A Logon whose number has already passed the stored one continues the session, and the
@@ -18,4 +18,13 @@ requests that the engine stored below that number get no answer.
 
 **A regression.** An independent test of FIX (a model) found that a refusal was remembered for good. Long after another gateway had accepted the engine, a Logon that was too low for another reason passed as that
 reset, and a fill was lost. The stored session now has the `SendingTime` of its last accepted Logon, and only a later refused reset counts
-(`FixReconnectTest.shouldForgetARefusedResetOnceAnotherGatewayHasAcceptedALogon`). A reset that is refused for an invalid field, its `SendingTime` or its token is not remembered, and still locks the engine out.
+(`FixReconnectTest.shouldForgetARefusedResetOnceAnotherGatewayHasAcceptedALogon`).
+
+**An invalid reset.** The same test found that a reset which was refused for its `SendingTime` or a field was not remembered. The gateway now remembers it before it validates more than the session's name.
+If the two clocks disagree, it takes the earlier for the reset's time, so that any later accepted Logon makes it obsolete. A remembered reset also proves that no connection has read the engine's messages since.
+So its stored cancels now execute, and a new session starts from now, both as if the first Logon had succeeded. The tests are in `FixReconnectTest`: `shouldAcceptLogonAfterResetThatWasInvalid`,
+`shouldAcceptLogonAfterResetThatWasRefusedForItsSendingTime`, `shouldExecuteCancelThatWasStoredBehindRefusedReset` and `shouldStartNewSessionFromNowAfterItsFirstLogonWasRefused`.
+
+**No fix exists for a reset that reached no gateway.** `shouldAcceptLogonAfterResetThatReachedNoGateway` and the end of `shouldForgetARefusedResetOnceAnotherGatewayHasAcceptedALogon` send the same Logon, with `MsgSeqNum` 2,
+to a session that has had the same 500 orders. The first expects a reset. The second, an engine that has lost writes, expects the refusal, and loses a fill without it. A reset with a wrong token counts as such a lost one:
+otherwise anyone could make another firm's session accept a stale Logon.

@@ -30,3 +30,7 @@ vanishes during a pause therefore starts again when the gateway detects its sile
 message would instead give no grace period to an engine that vanishes after the resume and before that message.
 `FixGracePeriodTest.shouldContinueGracePeriodOfEngineThatVanishedWhileGatewayWasPaused` and
 `GracePeriodScenarioTest.shouldContinueTheGracePeriodOfAVanishedClientIfItsResumedGatewayFails` are expected to fail.
+
+**No fix exists for the second period.** Let a gateway's machine freeze for 10 s, resume, and fail 1 s later. A live client's heartbeats are then still waiting for their retransmission, and an idle FIX engine has sent none.
+The gateway and its kernel have received exactly what they would have from a client that vanished at the freeze, so neither input in the socket nor the kernel's time of the last segment separates the two.
+Continuing the period cancels the live client's orders during its failover, which is the regression above. A late cancellation is the smaller harm.

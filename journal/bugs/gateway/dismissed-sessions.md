@@ -27,5 +27,4 @@ spent 4 s on the silent gateway. The shards saw only a disconnect.
 
 **Cost.** A client that dies at its dismissal keeps its orders 3 s longer. A refused logon with a grace period costs one message to each matching loop.
 
-**Still open.** A FIX engine that is logged out this way, and then waits for a silent gateway for longer than 3 s plus its period, loses its orders.
-`FixGracePeriodTest.shouldKeepOrderWhileMatchingNodesPauseAndTheFailoverGatewayIsSilent` is expected to fail for it.
+A FIX engine that then waited for a silent gateway [still lost its orders](../fix/engine-waits-for-a-silent-gateway.md).

@@ -26,3 +26,6 @@ which it must admit, from one of several. So it must refuse or wait:
 | Each gateway admits only its share of a burst | A firm with one connection is refused within its limit. Tried with two gateways: a lone burst got 2 of its 5 orders, and regular bursts 450 in 18 s at 30/s. |
 | An order waits for a grant from another node | A round trip for each limited order, behind which the session's cancels and other firms' orders must wait too. Not built. |
 | Each gateway owns a share, and borrows the others' when it has none left | An order beyond the share waits as above. A paused gateway's share is lost, which refuses a firm within its limit, or is taken after a timeout, which admits it twice in a partition. Not built. |
+
+No option escapes this. A gateway that decides without a message decides alike in a lone burst and in one of several, so it either refuses part of the first or admits all of the second.
+A shard cannot decide instead, because the bursts may go to different shards. Waiting for a message makes a firm's orders depend on a node that may be down.

@@ -13,8 +13,7 @@ The timeout of a move counts such round trips too.
 A leader also waits for the first gateway's link before it starts the 3 s in which gateways may connect, and a link that it has closed itself is not silent while no other is open.
 Before, a restarted leader that no gateway had reached cancelled every order after 3 s.
 
-**What remains.** A gateway whose link takes over 3 s longer than the first counts as silent. The leader cannot tell it from a dead or partitioned one, whose
-clients' orders it must cancel. If it reaches no shard it sends its clients to the others, and if it reaches a follower the leadership moves there.
+A gateway whose link took over 3 s longer than the first [still counted as silent](late-gateway-cancels-orders.md).
 
 **Tests.** `StalledLoopTest`, of whose 10 seeds 4 fail without the fix, `OffloadableConnectionTest` and `HealthyClientScenarioTest`. Random simulations have the fault `LOOP_STALL`, and about a fifth end with `PresenceChecks`.
 

@@ -21,3 +21,5 @@ stay below it. Ordinary seals carry no term, because only a forced recovery can 
 
 **Cost.** A new entry type, format 2 of a shard's epoch snapshot, and one commit on each shard in a recovery of the
 ledger. A cut that is delayed for over 3 s but arrives before the fence now takes effect, so `recover` refuses there.
+
+That refusal cannot be avoided by an age limit: a cut that arrives within any limit, just after the plan has read its shard, has the same effect. `recover` must then stop, because the shard has acted on what the plan would lose.

@@ -67,6 +67,9 @@ final class LoopResources {
   /** Whether sessions use the gateways that are added to the cluster. */
   boolean followsGatewayLists = true;
 
+  /** Whether each session acts for another client. */
+  boolean isRelay;
+
   private int openedStandbyCount;
   private GatewayList gatewayList = GatewayList.EMPTY;
   private final Map<Endpoint.ClientPort, GatewayActivity> activitiesByGateway = new HashMap<>();

@@ -35,6 +35,16 @@ public final class SessionGroup {
     return group;
   }
 
+  /**
+   * As {@link #createWithFixedGateways}, for sessions that each act for another client, as those of
+   * the FIX server do. Cancel-on-disconnect allows for that client's wait for a silent gateway.
+   */
+  public static SessionGroup createForRelay(EventLoop loop) {
+    SessionGroup group = createWithFixedGateways(loop);
+    group.resources.isRelay = true;
+    return group;
+  }
+
   /** Starts to connect a new session. Successive sessions prefer successive gateways. */
   public ClientSession openSession(
       List<Endpoint.ClientPort> gateways,

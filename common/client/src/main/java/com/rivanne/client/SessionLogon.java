@@ -7,6 +7,7 @@ import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.LogonAccepted;
 import com.rivanne.protocol.wire.MessageDecoder;
 import com.rivanne.protocol.wire.MessageType;
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.protocol.wire.SessionError;
 import com.rivanne.transport.Connection;
 import java.util.BitSet;
@@ -86,6 +87,11 @@ final class SessionLogon {
   }
 
   void sendLogon(Connection connection, long fillEpoch) {
+    if (resources.isRelay && cancelOnDisconnect != null) {
+      resources.encoder.writePresence(
+          connection.beginFrame(), new Presence(Presence.State.PRESENT, 0));
+      connection.endFrame();
+    }
     offeredReferenceData = resources.referenceData;
     long digest = offeredReferenceData == null ? 0 : offeredReferenceData.getDigest();
     resources.encoder.writeLogon(

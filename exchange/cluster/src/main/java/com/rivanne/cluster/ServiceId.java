@@ -50,6 +50,9 @@ public final class ServiceId {
   /** Reports between gateways of how many shards each reaches, on loop 0. */
   public static final int GATEWAY_CONNECTIVITY = 27;
 
+  /** Sessions that one gateway asks another to report to matching nodes, on loop 0. */
+  public static final int GATEWAY_PRESENCE = 47;
+
   /** A ledger replica's probes of a gateway, on a link that the gateway opens. */
   public static final int GATEWAY_PROBE = 28;
 

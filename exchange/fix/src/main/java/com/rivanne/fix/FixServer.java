@@ -52,7 +52,7 @@ public final class FixServer {
                   _ ->
                       new Venue(
                           loop,
-                          SessionGroup.createWithFixedGateways(loop),
+                          SessionGroup.createForRelay(loop),
                           gateway,
                           tradingDay,
                           limits,

@@ -102,8 +102,8 @@ public final class FixSession {
   }
 
   /**
-   * Notes that the connection has closed. The session ends behind its held input, so that none of
-   * it executes after cancel-on-disconnect. Idempotent.
+   * Notes that the connection has closed. The session ends behind its held input, for which
+   * cancel-on-disconnect does not wait. Idempotent.
    */
   public void close() {
     if (link.isDetached()) {
@@ -116,6 +116,7 @@ public final class FixSession {
     } else {
       link.detachConnection();
       processHeldMessages();
+      presence.reportDisconnectEarly();
     }
   }
 
@@ -232,26 +233,46 @@ public final class FixSession {
     try {
       logon = MessageParser.parseMessage(text);
       String token = Fields.getText(logon, Password.FIELD, "");
+      recordReset(token);
       SessionOptions options = SessionOptions.parseLogon(logon);
-      if (options.resetsSequences()) {
-        venue.limits().getLostResets().addSession(token, options.name(), options.sendingTimeMs());
-      }
       if (logonPresence == null) {
         logonPresence = new LogonPresence(venue, token, options.cancelOnDisconnect());
       }
       if (venue.limits().isStopping()) {
-        logonPresence.announcePresence();
+        recordDismissal();
         closeSession();
       } else if (venue.limits().tryAddSession(token)) {
         venueSession = new VenueSession(venue, options, connectionDay, token, new VenueListener());
       } else {
-        logonPresence.announcePresence();
+        recordDismissal();
         logOut("the credential has too many FIX sessions on this gateway");
       }
     } catch (InvalidMessage _) {
       logOut("the first message has an invalid header, field or CheckSum");
     } catch (InvalidFieldException e) {
       logOut(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** An engine has reset its numbers even if its Logon is invalid. */
+  private void recordReset(String token) {
+    String name = SessionOptions.findResetSession(logon);
+    if (name != null) {
+      venue
+          .limits()
+          .getLostResets()
+          .addSession(token, name, MessageParser.estimateSendingTimeMs(logon));
+    }
+  }
+
+  /** Call before a Logout or refusal whose cause is the venue's own. */
+  private void recordDismissal() {
+    if (closed) {
+      return;
+    }
+    presence.onDismissal();
+    if (logonPresence != null && !loggedOn) {
+      logonPresence.onDismissal();
     }
   }
 
@@ -276,6 +297,7 @@ public final class FixSession {
   private void onTick() {
     presence.onTick();
     if (venue.limits().isStopping()) {
+      recordDismissal();
       logOut("this gateway is stopping; connect to another");
     }
     if (venueSession != null) {
@@ -294,6 +316,7 @@ public final class FixSession {
       active.onTick();
       processHeldMessages();
     } else if (--remainingTicks <= 0) {
+      recordDismissal();
       logOut(
           venueSession == null
               ? "no Logon arrived in time"
@@ -365,6 +388,11 @@ public final class FixSession {
     }
 
     @Override
+    public void onDismissal() {
+      recordDismissal();
+    }
+
+    @Override
     public void onVenueChange() {
       if (active != null) {
         active.probeTradingDay();
@@ -388,7 +416,7 @@ public final class FixSession {
         if (venueSession.getClient().isLoggedOn()) {
           logonPresence.withdrawPresence();
         } else {
-          logonPresence.announcePresence();
+          recordDismissal();
         }
       }
       logOut(cause);

@@ -25,6 +25,8 @@ final class InitiatorPresence {
   private boolean probeSent;
   private boolean disconnected;
   private long disconnectTimeNs;
+  private boolean dismissed;
+  private boolean reportedEarly;
 
   InitiatorPresence(EventLoop loop, Consumer<Presence> gateway, Runnable sendTestRequest) {
     this.loop = loop;
@@ -63,10 +65,30 @@ final class InitiatorPresence {
     }
   }
 
+  /** Call before the venue logs the initiator out for a reason of its own. */
+  void onDismissal() {
+    dismissed |= !disconnected && state != State.ABSENT;
+  }
+
+  /** Starts the period although requests follow, whose orders {@link #reportDisconnect} covers. */
+  void reportDisconnectEarly() {
+    if (state == State.PRESENT) {
+      reportedEarly = true;
+      setState(State.ABSENT, 0);
+    }
+  }
+
   /** Starts the period as of the disconnect. Call behind the session's last request. */
   void reportDisconnect() {
+    if (reportedEarly) {
+      // An order that has followed the period's end has started another period.
+      reportedEarly = false;
+      setState(State.PRESENT, 0);
+    }
     long absentMs = TimeUnit.NANOSECONDS.toMillis(loop.getTimeNs() - disconnectTimeNs);
-    setState(State.ABSENT, (int) Math.min(absentMs, Presence.MAX_ABSENT_MS));
+    setState(
+        dismissed ? State.DISMISSED : State.ABSENT,
+        (int) Math.min(absentMs, Presence.MAX_ABSENT_MS));
   }
 
   private void detectPause() {

@@ -24,7 +24,8 @@ final class LogonPresence implements SessionListener {
   private final @Nullable CancelOnDisconnect setting;
   private @Nullable ClientSession session;
   private boolean hasOutcome;
-  private boolean withdrawn;
+  // What the session reports before it closes.
+  private @Nullable Presence finalPresence;
   private boolean closed;
 
   /** Does nothing if {@code setting} is null. */
@@ -37,17 +38,15 @@ final class LogonPresence implements SessionListener {
     }
   }
 
-  /** Idempotent. */
-  void announcePresence() {
-    if (setting != null && session == null && !closed) {
-      session =
-          venue.openSession(token, ClientOptions.DEFAULT.withCancelOnDisconnect(setting), this);
-    }
-  }
-
   /** Makes {@link #close} count the period from the session's previous connection again. */
   void withdrawPresence() {
-    withdrawn = true;
+    finalPresence = new Presence(Presence.State.ABSENT, Presence.MAX_ABSENT_MS);
+  }
+
+  /** Makes {@link #close} report that the venue has sent the initiator away. */
+  void onDismissal() {
+    finalPresence = new Presence(Presence.State.DISMISSED, 0);
+    announcePresence();
   }
 
   /** Call when the Logon is answered or its connection has ended. Idempotent. */
@@ -68,6 +67,13 @@ final class LogonPresence implements SessionListener {
     recordOutcome();
   }
 
+  private void announcePresence() {
+    if (setting != null && session == null && !closed) {
+      session =
+          venue.openSession(token, ClientOptions.DEFAULT.withCancelOnDisconnect(setting), this);
+    }
+  }
+
   private void recordOutcome() {
     hasOutcome = true;
     if (closed) {
@@ -77,8 +83,8 @@ final class LogonPresence implements SessionListener {
 
   private void closeSession() {
     if (session != null) {
-      if (withdrawn) {
-        session.sendPresence(new Presence(Presence.State.ABSENT, Presence.MAX_ABSENT_MS));
+      if (finalPresence != null) {
+        session.sendPresence(finalPresence);
       }
       session.close();
     }

@@ -45,6 +45,9 @@ final class VenueSession implements StateStore.Listener {
 
     void onConflict();
 
+    /** Precedes the failure with which the gateway sends the session away. */
+    void onDismissal();
+
     /** The open trading day may have changed. */
     void onVenueChange();
   }
@@ -70,6 +73,7 @@ final class VenueSession implements StateStore.Listener {
   private boolean cancelsOnDisconnect;
   // The first saved state, while the request connection logs on again with cancel-on-disconnect.
   private @Nullable SessionState deferredState;
+  private boolean dismissed;
   private boolean closed;
 
   VenueSession(
@@ -205,14 +209,16 @@ final class VenueSession implements StateStore.Listener {
   @Override
   public void onLoad(SessionState state) {
     boolean historyChanged = !HistoryIds.matchesHistory(state.historyId(), getHistoryId());
+    // No connection has read any message since that reset.
+    boolean followsRefusedReset =
+        getLimits()
+            .getLostResets()
+            .hasResetAfter(token, options.name(), store.getPreviousLogonTimeMs());
     // The initiator has reset its numbers with a Logon that is not stored, or no longer.
     boolean followsLostReset =
         !options.resetsSequences()
             && options.logonSequence() < state.nextInboundSequence()
-            && (historyChanged
-                || getLimits()
-                    .getLostResets()
-                    .hasResetAfter(token, options.name(), store.getPreviousLogonTimeMs()));
+            && (historyChanged || followsRefusedReset);
     loadedState =
         options.resetsSequences() || followsLostReset ? state.withSequencesReset() : state;
     if (!options.resetsSequences() && historyChanged) {
@@ -242,13 +248,13 @@ final class VenueSession implements StateStore.Listener {
       return;
     }
 
-    if (options.continuesUnknownSession(state) || followsLostReset) {
+    if (options.continuesUnknownSession(state) && !followsRefusedReset) {
       // A connection without a stored state may have refused any request before this Logon.
       loadedState =
           loadedState.withSequences(
               loadedState.nextOutboundSequence(),
               new Refusals(options.logonSequence() - 1, Refusals.NO_MARKER));
-      if (!followsLostReset && options.reportStart() == SessionOptions.ReportStart.RESUME) {
+      if (options.reportStart() == SessionOptions.ReportStart.RESUME) {
         options = options.withReportStart(SessionOptions.ReportStart.OLDEST);
       }
     }
@@ -423,7 +429,22 @@ final class VenueSession implements StateStore.Listener {
 
     @Override
     public void onGatewayLeaving(String message) {
+      dismissed = true;
+      listener.onDismissal();
       listener.onFailure(message);
+      preventLogonAfterDismissal();
+    }
+
+    @Override
+    public void onDisconnect(String reason) {
+      venue.loop().defer(this::preventLogonAfterDismissal);
+    }
+
+    /** Another loop could still accept that logon, which shards take for the initiator's return. */
+    private void preventLogonAfterDismissal() {
+      if (dismissed && cancelsOnDisconnect && !requests.isLoggedOn()) {
+        closeRequestConnection();
+      }
     }
 
     @Override

@@ -17,6 +17,7 @@ import com.rivanne.gateway.limits.FirmThrottle;
 import com.rivanne.gateway.limits.GatewayLimits;
 import com.rivanne.gateway.peer.Connectivity;
 import com.rivanne.gateway.peer.ConnectivityMonitor;
+import com.rivanne.gateway.peer.PresenceForwarder;
 import com.rivanne.gateway.peer.RateUsageExchange;
 import com.rivanne.gateway.session.SessionRegistry;
 import com.rivanne.protocol.wire.MessageEncoder;
@@ -78,6 +79,7 @@ public final class Gateway {
     EventLoop firstLoop = host.getEventLoops().getFirst();
     firstLoop.execute(() -> LedgerProbeResponder.startResponders(firstLoop, cluster));
     SessionBalancer balancer = new SessionBalancer(firstLoop, limits);
+    var forwarder = new PresenceForwarder(firstLoop, view);
     for (int index = 0; index < host.getEventLoops().size(); index++) {
       int loopIndex = index;
       EventLoop loop = host.getEventLoops().get(loopIndex);
@@ -94,10 +96,13 @@ public final class Gateway {
               new Activity(cluster.getShardCount()));
       gateway.listings[loopIndex] = context.listing();
       loop.execute(
-          () ->
-              host.listenForClients(
-                  loopIndex, gateway.startLoop(loopIndex, view, context, balancer)));
+          () -> {
+            host.listenForClients(loopIndex, gateway.startLoop(loopIndex, view, context, balancer));
+            gateway.routers[loopIndex].getPresence().setForwarder(forwarder::reportSessions);
+          });
     }
+    firstLoop.execute(
+        () -> PresenceForwarder.startListening(host, gateway.routers[0]::forwardPresence));
     return gateway;
   }
 

@@ -8,6 +8,7 @@ import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.ClosureNotice;
 import com.rivanne.cluster.shard.FeedFilter;
 import com.rivanne.cluster.shard.FeedUpdate;
+import com.rivanne.cluster.shard.ForwardedPresence;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
@@ -123,6 +124,7 @@ final class FakeMatchingNode {
         case PING -> Ping.sendAnswer(connection, saturatedShard);
         case PRESENCE -> PresenceUpdate.readFrom(frame);
         case CLOSURES -> ClosureNotice.readFrom(frame);
+        case FORWARDED_PRESENCE -> ForwardedPresence.readFrom(frame);
         case BATCH -> applyBatch(new RequestBatch().readFrom(frame), frame);
         case PAGE_REQUEST -> sendPage(PageRequest.readFrom(frame));
         case FEED_UPDATE -> {

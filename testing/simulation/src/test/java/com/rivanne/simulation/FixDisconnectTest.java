@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that the gateway has read, but not yet processed, when their connection closes. */
 class FixDisconnectTest extends FixScenario {
@@ -94,9 +93,6 @@ class FixDisconnectTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The cancellation waits until the held input is processed",
-      withExceptions = AssertionError.class)
   void shouldCancelDirectlyAfterGracePeriodBehindHeldInput() {
     assertThat(measureCancellationDelay(3 * BURST_SIZE, 1))
         .isLessThanOrEqualTo(MAX_CANCELLATION_DELAY);

@@ -4,11 +4,11 @@ import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.Role;
+import com.rivanne.fix.venue.SharedLimits;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The grace period of a FIX session whose engine falls silent, or whose gateway stalls. */
 class FixGracePeriodTest extends FixScenario {
@@ -101,9 +101,6 @@ class FixGracePeriodTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A gateway that reaches no shard logs the engine out, though no other can serve it",
-      withExceptions = AssertionError.class)
   void shouldKeepOrderWhileMatchingNodesPauseAndTheFailoverGatewayIsSilent() {
     SimulatedNode gateway = findOtherGateway();
     SimulatedNode silentGateway = buyer.getGateway();
@@ -124,6 +121,64 @@ class FixGracePeriodTest extends FixScenario {
     silentGateway.getHost().resumeProcess();
     runFor(20);
     assertThat(isOrderCancelled()).isFalse();
+  }
+
+  @Test
+  void shouldKeepOrderWhileMatchingNodesRestartAndTheFailoverGatewayIsSilent() {
+    SimulatedNode gateway = findOtherGateway();
+    initiator.logOn(gateway, "7002=2000");
+    initiator.exchangeMessage(ORDER);
+    buyer.getGateway().getHost().pauseProcess();
+    cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::killProcess);
+    runFor(10);
+    assertThat(initiator.isClosedByGateway()).isTrue();
+    initiator.disconnect();
+
+    cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::restartProcess);
+
+    runFor(20);
+    assertThat(queryOrderStatus(gateway)).isEqualTo("0");
+  }
+
+  @Test
+  void shouldWaitAMinuteForEngineOfStoppedGatewayWhileAnotherIsSilent() {
+    SimulatedNode gateway = findOtherGateway();
+    buyer.getGateway().getHost().pauseProcess();
+
+    submitOrderAndStopFixServer(gateway);
+
+    runFor(55);
+    assertThat(queryOrderStatus(gateway)).isEqualTo("0");
+    runFor(4);
+    assertThat(queryOrderStatus(gateway)).isEqualTo("4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldWait3SecondsForEngineOfStoppedGatewayWhileNoneIsSilent(boolean otherGatewayExits) {
+    SimulatedNode gateway = findOtherGateway();
+    if (otherGatewayExits) {
+      buyer.getGateway().killProcess();
+    }
+
+    submitOrderAndStopFixServer(gateway);
+
+    assertThat(queryOrderStatus(gateway)).isEqualTo("0");
+    assertThat(queryOrderStatus(gateway)).isEqualTo("4");
+  }
+
+  @Test
+  void shouldStartGracePeriodAtOnceIfDismissedEngineClosesAfterItsReturn() {
+    SimulatedNode gateway = findOtherGateway();
+    buyer.getGateway().getHost().pauseProcess();
+    submitOrderAndStopFixServer(gateway);
+    runFor(10);
+    initiator.limits = null;
+    initiator.logOn(gateway, "7002=1");
+
+    initiator.closeSocket();
+
+    assertThat(queryOrderStatus(gateway)).isEqualTo("4");
   }
 
   @Test
@@ -162,6 +217,21 @@ class FixGracePeriodTest extends FixScenario {
     initiator.exchangeMessage(ORDER);
     initiator.answersTestRequests = false;
     return gateway;
+  }
+
+  private void submitOrderAndStopFixServer(SimulatedNode gateway) {
+    initiator.limits = new SharedLimits(4 << 20);
+    initiator.logOn(gateway, "7002=1");
+    initiator.exchangeMessage(ORDER);
+    var _ = initiator.limits.startStopping();
+    waitUntil(initiator::isClosedByGateway);
+  }
+
+  /** Takes 3 s, and returns the OrdStatus after 1.5 s. */
+  private String queryOrderStatus(SimulatedNode gateway) {
+    var observer = new ScriptedInitiator(run, "OBSERVER", 1);
+    observer.logOn(gateway);
+    return getField(observer.exchangeMessage("35=H|11=a|55=SIM0|54=1").getLast(), 39);
   }
 
   private boolean isOrderCancelled() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.fix.venue.SharedLimits;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -27,6 +28,32 @@ class FixReconnectTest extends FixScenario {
 
     assertThat(buyer.session.isLoggedOn()).as("Logouts: %s", buyer.logoutTexts).isTrue();
     assertAnswers(buyer, "35=F|11=c|41=a0|55=SIM0|54=1", "150=4");
+  }
+
+  @Test
+  void shouldExecuteCancelThatWasStoredBehindRefusedReset() {
+    resetAfterOrders();
+    buyer.limits = new SharedLimits(4 << 20);
+    buyer.logonFields.put(7001, "2");
+    buyer.setConnecting(true);
+    waitUntil(() -> !buyer.logoutTexts.isEmpty());
+    buyer.logonFields.put(7001, "1");
+
+    assertAnswers(buyer, "35=F|11=c|41=a0|55=SIM0|54=1", "11=c|150=4");
+  }
+
+  @Test
+  void shouldStartNewSessionFromNowAfterItsFirstLogonWasRefused() {
+    assertAnswers(buyer, "35=D|11=a" + TERMS, "150=0");
+    var engine = new ScriptedInitiator(run, "NEW", 1);
+    engine.limits = new SharedLimits(4 << 20);
+    assertMessages(engine.logOn(buyer.getGateway(), "7003=INVALID"), "35=5");
+
+    assertMessages(engine.logOn(buyer.getGateway()), "35=A", "35=2");
+
+    engine.nextSequence = 1;
+    assertMessages(engine.exchangeMessage("35=4|43=Y|123=Y|36=4"));
+    assertMessages(engine.receiveMessages());
   }
 
   @Test
@@ -58,7 +85,6 @@ class FixReconnectTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail("An invalid Logon is not remembered; see journal/bugs/fix/refused-reset.md")
   void shouldAcceptLogonAfterResetThatWasInvalid() {
     resetAfterOrders();
     buyer.limits = new SharedLimits(4 << 20);
@@ -69,6 +95,21 @@ class FixReconnectTest extends FixScenario {
 
     runFor(3);
 
+    assertThat(buyer.session.isLoggedOn()).as("Logouts: %s", buyer.logoutTexts).isTrue();
+  }
+
+  @Test
+  void shouldAcceptLogonAfterResetThatWasRefusedForItsSendingTime() {
+    resetAfterOrders();
+    buyer.limits = new SharedLimits(4 << 20);
+    buyer.clockError = Duration.ofMinutes(5);
+    buyer.setConnecting(true);
+    waitUntil(() -> !buyer.logoutTexts.isEmpty());
+    buyer.clockError = Duration.ZERO;
+
+    runFor(3);
+
+    assertThat(buyer.logoutTexts.getFirst()).contains("SendingTime");
     assertThat(buyer.session.isLoggedOn()).as("Logouts: %s", buyer.logoutTexts).isTrue();
   }
 

@@ -34,7 +34,7 @@ class FixResendTest extends FixScenario {
 
   @Test
   @ExpectedToFail(
-      value = "A session stores no answers, and a reset discards the request's resend",
+      value = "A reset discards the resend; see journal/bugs/fix/answers-lost-at-a-reset.md",
       withExceptions = AssertionError.class)
   void shouldAnswerRejectedOrderAfterReset() {
     loseRejectionAndResetSequences();

@@ -54,6 +54,16 @@ class FixStatusOrderTest extends FixScenario {
   }
 
   @Test
+  void shouldStateNoOrderWhoseAcceptanceFollowsALaterCancel() {
+    assertAnswers(buyer, "35=D|11=a" + TERMS, "150=0");
+    buyer.sendMessage("35=G|11=r|41=b" + TERMS + "|44=10.005");
+    buyer.sendMessage(CANCEL);
+    buyer.sendMessage("35=D|11=b" + TERMS);
+
+    expectMessages(buyer, () -> {}, "35=j|379=r", "11=c|150=4", "11=b|150=0");
+  }
+
+  @Test
   void shouldRejectCancelBehindReplacesThatNameEachOther() {
     assertAnswers(buyer, "35=G|11=a|41=b" + TERMS + "|44=10.005", "35=9|39=8");
     assertAnswers(buyer, "35=G|11=b|41=a" + TERMS + "|44=10.005", "35=9|39=8");

@@ -126,23 +126,39 @@ class GracePeriodScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restarted leader cannot tell a gateway that connects late from a dead one",
-      withExceptions = AssertionError.class)
   void shouldKeepTheOrdersOfALiveSessionWhoseGatewayConnectsOver3SecondsAfterAnother() {
     connectAndSubmitOrder(1);
-    List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
-    nodes.forEach(SimulatedNode::killProcess);
-    for (SimulatedNode node : nodes) {
-      network.blockNewConnections(gateways.getFirst().getId(), node.getId());
-      node.restartProcess();
-    }
-    scenario.runFor(Duration.ofSeconds(8));
+    restartNodesWithoutLinksOfFirstGateway();
 
     network.healPartitions();
 
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
+  }
+
+  @Test
+  void shouldCancelTheOrdersOfAClientThatDiesBeforeItsGatewayConnects() {
+    RivanneClient client = connectAndSubmitOrder(1);
+    restartNodesWithoutLinksOfFirstGateway();
+    scenario.runFor(Duration.ofSeconds(20));
+    assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
+
+    client.close();
+
+    scenario.runFor(Duration.ofMillis(5_300));
+    assertThat(getStatus()).isEqualTo(OrderStatus.CANCELLED);
+  }
+
+  @Test
+  void shouldCancelTheOrdersBehindAPartitionThatOtherGatewaysBridge() {
+    connectAndSubmitOrder(10);
+    for (SimulatedNode node : scenario.cluster.getNodes(Role.MATCHING)) {
+      network.partitionHosts(gateways.getFirst().getId(), node.getId());
+    }
+
+    scenario.runFor(Duration.ofMillis(13_400));
+
+    assertThat(getStatus()).isEqualTo(OrderStatus.CANCELLED);
   }
 
   @ParameterizedTest
@@ -280,6 +296,16 @@ class GracePeriodScenarioTest {
     return ClientOptions.DEFAULT
         .withHeartbeatTimeout(Duration.ofMinutes(1))
         .withCancelOnDisconnect(new CancelOnDisconnect(Duration.ofSeconds(gracePeriodS), "desk"));
+  }
+
+  private void restartNodesWithoutLinksOfFirstGateway() {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes(Role.MATCHING);
+    nodes.forEach(SimulatedNode::killProcess);
+    for (SimulatedNode node : nodes) {
+      network.blockNewConnections(gateways.getFirst().getId(), node.getId());
+      node.restartProcess();
+    }
+    scenario.runFor(Duration.ofSeconds(8));
   }
 
   private void blockNewLinks(List<SimulatedNode> nodes) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.rivanne.fix.FixLink;
 import com.rivanne.fix.FixSession;
+import com.rivanne.fix.venue.SharedLimits;
 import com.rivanne.testkit.FixText;
 import com.rivanne.transport.EventLoop;
 import java.time.Duration;
@@ -32,6 +33,7 @@ final class ScriptedInitiator {
   boolean answersTestRequests = true;
   // Whether the gateway's socket shows traffic that the gateway has not read.
   boolean socketActive;
+  SharedLimits limits;
   Consumer<Message> messageObserver = _ -> {};
   private final RunContext run;
   private final String sender;
@@ -136,7 +138,10 @@ final class ScriptedInitiator {
     private boolean readingEnabled = true;
 
     Link(SimulatedNode gateway) {
-      var venue = SimulatedInitiator.createVenue(run, gateway);
+      var venue =
+          limits == null
+              ? SimulatedInitiator.createVenue(run, gateway)
+              : SimulatedInitiator.createVenue(run, gateway, limits);
       loop = venue.loop();
       loop.execute(() -> acceptor = new FixSession(venue, this));
     }

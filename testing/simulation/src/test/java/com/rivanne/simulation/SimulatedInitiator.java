@@ -160,7 +160,7 @@ final class SimulatedInitiator extends ApplicationAdapter implements AutoCloseab
     EventLoop loop = gateway.getHost().getEventLoop(0);
     return new Venue(
         loop,
-        new SessionGroup(loop),
+        SessionGroup.createForRelay(loop),
         run.simulator().getClientPort(gateway.getId()),
         () -> gateway.getGateway().getLatestTradingDay(),
         limits,

@@ -31,6 +31,7 @@ import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
+import com.rivanne.cluster.shard.ForwardedPresence;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
@@ -194,6 +195,7 @@ class NodeProtocolFuzzTest {
       case PRESENCE -> PresenceUpdate.readFrom(frame);
       case PRESENCE_BARRIER -> PresenceBarrier.readFrom(frame);
       case CLOSURES -> ClosureNotice.readFrom(frame);
+      case FORWARDED_PRESENCE -> ForwardedPresence.readFrom(frame);
       case PING -> Ping.checkVersion(frame);
       case LEADERSHIP -> LeadershipNotice.readFrom(frame);
 

@@ -16,7 +16,9 @@ public record Presence(State state, int absentMs) {
     /** The frames show nothing, so they stop no grace period that a pause has started. */
     UNVERIFIED,
     /** The connection does not count for the session. */
-    ABSENT
+    ABSENT,
+    /** As {@link #ABSENT}, but the relay has sent its client to another gateway. */
+    DISMISSED
   }
 
   public Presence {

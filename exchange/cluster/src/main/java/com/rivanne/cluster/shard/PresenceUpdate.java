@@ -24,7 +24,9 @@ public record PresenceUpdate(int loopIndex, List<SessionEvent> events) {
      * The gateway has sent the client away or refused its logon, so the client's absence is no
      * evidence of its failure. The end of an accepted connection is a separate event.
      */
-    DISMISSED
+    DISMISSED,
+    /** As {@link #DISMISSED}, for a relay's client, which may wait for one gateway at a time. */
+    DISMISSED_BY_RELAY
   }
 
   /**

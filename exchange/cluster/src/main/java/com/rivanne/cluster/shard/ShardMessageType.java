@@ -23,6 +23,8 @@ import com.rivanne.transport.Connection;
  *   <tr><td>{@code PRESENCE_BARRIER}<td>both<td>Sent when a grace period has ended. The echo
  *       follows every earlier logon, so the leader cancels only after it, or after 100 ms without
  *       a frame.
+ *   <tr><td>{@code FORWARDED_PRESENCE}<td>matching loop<td>The sessions of another gateway's loop,
+ *       which has no link to the receiver
  *   <tr><td>{@code CLOSURES}<td>both<td>Closed streams, which the receiver forwards if they are new
  *   <tr><td>{@code BATCH}<td>leader<td>Request records, which the leader packs into log entries;
  *       numbered for each link, shard and term
@@ -83,7 +85,9 @@ public enum ShardMessageType {
   /** Either direction: {@link PresenceBarrier}. */
   PRESENCE_BARRIER,
   /** Either direction: {@link ClosureNotice}. */
-  CLOSURES;
+  CLOSURES,
+  /** To a matching loop: {@link ForwardedPresence}. */
+  FORWARDED_PRESENCE;
 
   private static final ShardMessageType[] BY_CODE = values();
 

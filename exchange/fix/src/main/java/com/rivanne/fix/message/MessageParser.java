@@ -80,14 +80,36 @@ public final class MessageParser {
     } catch (FieldNotFound | FieldException | IncorrectDataFormat | IncorrectTagValue e) {
       throw new InvalidFieldException("invalid Logon: " + e.getMessage());
     }
-    if (Duration.between(sendingTime, SystemTime.getLocalDateTime()).abs().toSeconds()
-        > Session.DEFAULT_MAX_LATENCY) {
+    if (!isTimely(sendingTime)) {
       throw new InvalidFieldException(
           "SendingTime (52) must be within "
               + Session.DEFAULT_MAX_LATENCY
               + " s of the current UTC time");
     }
     return sendingTime.toInstant(ZoneOffset.UTC).toEpochMilli();
+  }
+
+  /**
+   * Returns the SendingTime of a Logon that may be invalid, in milliseconds since 1970. Of two
+   * clocks that disagree, it takes the earlier, so that no later Logon seems to precede this one.
+   */
+  public static long estimateSendingTimeMs(Message logon) {
+    DateCache.clearIfFull();
+    LocalDateTime time = SystemTime.getLocalDateTime();
+    try {
+      LocalDateTime sendingTime = logon.getHeader().getUtcTimeStamp(SendingTime.FIELD);
+      if (isTimely(sendingTime) || sendingTime.isBefore(time)) {
+        time = sendingTime;
+      }
+    } catch (FieldNotFound | FieldException _) {
+      // Only this gateway's clock is known.
+    }
+    return time.toInstant(ZoneOffset.UTC).toEpochMilli();
+  }
+
+  private static boolean isTimely(LocalDateTime sendingTime) {
+    return Duration.between(sendingTime, SystemTime.getLocalDateTime()).abs().toSeconds()
+        <= Session.DEFAULT_MAX_LATENCY;
   }
 
   private static void setFirm(Message message, String account) {

@@ -58,39 +58,12 @@ public record SessionOptions(
     if (logon.getException() != null) {
       throw new InvalidFieldException("invalid Logon: " + logon.getException().getMessage());
     }
-    String sender = Fields.getText(logon.getHeader(), SenderCompID.FIELD, "");
-    String target = Fields.getText(logon.getHeader(), TargetCompID.FIELD, "");
-    int sequence =
-        Fields.getPositiveInt(logon.getHeader(), MsgSeqNum.FIELD, SessionState.MAX_SEQUENCE);
-    if (!Fields.getMessageType(logon).equals(MsgType.LOGON) || sequence == 0) {
-      throw new InvalidFieldException(
-          "the first message must be a Logon with a MsgSeqNum, found MsgType '"
-              + Fields.getMessageType(logon)
-              + "' and MsgSeqNum '"
-              + Fields.getText(logon.getHeader(), MsgSeqNum.FIELD, "")
-              + "'");
-    }
-    if (!target.equals(ORDER_ENTRY_COMP_ID) && !target.equals(DROP_COPY_COMP_ID)) {
-      throw new InvalidFieldException(
-          "TargetCompID must be " + ORDER_ENTRY_COMP_ID + " or " + DROP_COPY_COMP_ID);
-    }
-    if (sender.isEmpty() || sender.length() > MAX_COMP_ID_LENGTH) {
-      throw new InvalidFieldException(
-          "SenderCompID must have 1 to "
-              + MAX_COMP_ID_LENGTH
-              + " characters, found "
-              + sender.length());
-    }
-    int tokenLength = Fields.getText(logon, Password.FIELD, "").length();
-    if (tokenLength == 0 || tokenLength > Byte.MAX_VALUE) {
-      throw new InvalidFieldException(
-          "Password (554) must be the token of a credential, found " + tokenLength + " characters");
-    }
+    String name = parseName(logon);
+    int sequence = parseSequence(logon);
     if (Fields.getFlag(logon, ResetSeqNumFlag.FIELD) && sequence != 1) {
       throw new InvalidFieldException(
           "a Logon with ResetSeqNumFlag must have MsgSeqNum 1, found " + sequence);
     }
-    String name = target + "/" + sender;
     int graceMs =
         Fields.getPositiveInt(logon, CustomTags.CANCEL_ON_DISCONNECT_MS, Logon.MAX_GRACE_PERIOD_MS);
     int heartbeatSeconds = parseHeartbeatSeconds(logon);
@@ -98,7 +71,7 @@ public record SessionOptions(
     long sendingTimeMs = MessageParser.validateLogon(logon);
     return new SessionOptions(
         name,
-        target.equals(DROP_COPY_COMP_ID),
+        name.startsWith(DROP_COPY_COMP_ID),
         Fields.getPositiveInt(logon, CustomTags.FIRM, Integer.MAX_VALUE),
         sequence,
         Fields.getPositiveInt(logon, NextExpectedMsgSeqNum.FIELD, Integer.MAX_VALUE),
@@ -107,6 +80,15 @@ public record SessionOptions(
         Fields.getConstant(logon, CustomTags.SELF_TRADE_PREVENTION, SelfTradePrevention.NONE),
         graceMs == 0 ? null : new CancelOnDisconnect(Duration.ofMillis(graceMs), name),
         sendingTimeMs);
+  }
+
+  /** Returns the name of the session that {@code logon} resets, even if it is invalid, or null. */
+  public static @Nullable String findResetSession(Message logon) {
+    try {
+      return parseSequence(logon) == 1 ? parseName(logon) : null;
+    } catch (InvalidFieldException _) {
+      return null;
+    }
   }
 
   /**
@@ -218,6 +200,41 @@ public record SessionOptions(
   private int computeMaxExpectedSequence(SessionState state) {
     return state.nextOutboundSequence()
         + Math.min(logonSequence - state.nextInboundSequence(), SessionState.RESERVED_SEQUENCES);
+  }
+
+  /** Checks only the fields that identify the session. */
+  private static String parseName(Message logon) throws InvalidFieldException {
+    String sender = Fields.getText(logon.getHeader(), SenderCompID.FIELD, "");
+    String target = Fields.getText(logon.getHeader(), TargetCompID.FIELD, "");
+    if (!Fields.getMessageType(logon).equals(MsgType.LOGON) || parseSequence(logon) == 0) {
+      throw new InvalidFieldException(
+          "the first message must be a Logon with a MsgSeqNum, found MsgType '"
+              + Fields.getMessageType(logon)
+              + "' and MsgSeqNum '"
+              + Fields.getText(logon.getHeader(), MsgSeqNum.FIELD, "")
+              + "'");
+    }
+    if (!target.equals(ORDER_ENTRY_COMP_ID) && !target.equals(DROP_COPY_COMP_ID)) {
+      throw new InvalidFieldException(
+          "TargetCompID must be " + ORDER_ENTRY_COMP_ID + " or " + DROP_COPY_COMP_ID);
+    }
+    if (sender.isEmpty() || sender.length() > MAX_COMP_ID_LENGTH) {
+      throw new InvalidFieldException(
+          "SenderCompID must have 1 to "
+              + MAX_COMP_ID_LENGTH
+              + " characters, found "
+              + sender.length());
+    }
+    int tokenLength = Fields.getText(logon, Password.FIELD, "").length();
+    if (tokenLength == 0 || tokenLength > Byte.MAX_VALUE) {
+      throw new InvalidFieldException(
+          "Password (554) must be the token of a credential, found " + tokenLength + " characters");
+    }
+    return target + "/" + sender;
+  }
+
+  private static int parseSequence(Message logon) throws InvalidFieldException {
+    return Fields.getPositiveInt(logon.getHeader(), MsgSeqNum.FIELD, SessionState.MAX_SEQUENCE);
   }
 
   private static void checkHeartbeatSeconds(int seconds, boolean cancelsOnDisconnect)

@@ -119,6 +119,7 @@ public final class SessionProtocol {
     // Whether the client can have got a cursor on this connection, from a list or a checkpoint.
     private boolean hasReadPositions;
     private boolean readOnly;
+    private boolean isRelay;
     private int earlyHeartbeatCount;
     private String credentialName = "";
     private final Set<Long> closedStreamIds = new HashSet<>();
@@ -148,6 +149,9 @@ public final class SessionProtocol {
       session.markClosed();
       registry.removeSession(session);
       leaveSession(/* absentMs= */ 0);
+      if (isRelay && logonReceived) {
+        router.getPresence().removeRelay(session.getSessionId());
+      }
       router.getCheckpoints().removeSession(session);
       Subscription subscription = session.getSubscription();
       if (subscription != null) {
@@ -163,12 +167,17 @@ public final class SessionProtocol {
       }
       // Each change reaches every matching loop.
       session.chargeWork(PRESENCE_WORK_UNITS);
-      if (presence.state() == Presence.State.ABSENT) {
+      boolean dismissed = presence.state() == Presence.State.DISMISSED;
+      if (dismissed) {
+        router.getPresence().onDismissal(session.getSessionId());
+      }
+      Presence.State state = dismissed ? Presence.State.ABSENT : presence.state();
+      if (state == Presence.State.ABSENT) {
         leaveSession(presence.absentMs());
       } else if (session.getPresence() == Presence.State.ABSENT) {
         router.getPresence().addConnection(session.getSessionId());
       }
-      session.setPresence(presence.state());
+      session.setPresence(state);
     }
 
     private void leaveSession(int absentMs) {
@@ -213,6 +222,8 @@ public final class SessionProtocol {
         handleLogon(decoder.readLogon());
       } else if (type == MessageType.STANDBY && !logonReceived) {
         handleStandby(decoder.readStandbyToken());
+      } else if (type == MessageType.PRESENCE && !logonReceived && !isRelay) {
+        isRelay = true;
       } else if (type == MessageType.HEARTBEAT) {
         countEarlyHeartbeat();
       } else if (registry.isCheckingToken(session)) {
@@ -241,6 +252,9 @@ public final class SessionProtocol {
 
     private void handleLogon(Logon logon) {
       registry.identifySession(session, logon);
+      if (isRelay) {
+        router.getPresence().addRelay(session.getSessionId());
+      }
       Credential credential = registry.authenticateOrClose(session, logon.token());
       if (credential != null && (!logon.hasHistory() || !closeIfHistoryChanged(logon))) {
         completeLogon(logon, credential, context.epochs().getHighestOpenEpoch(), 0);

@@ -13,6 +13,7 @@ import com.rivanne.cluster.shard.ControlsNotice;
 import com.rivanne.cluster.shard.DayNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
+import com.rivanne.cluster.shard.ForwardedPresence;
 import com.rivanne.cluster.shard.LeadershipNotice;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.QueryResponse;
@@ -118,7 +119,17 @@ public final class ShardRouter implements MatchingLink.Listener {
     return getShard(shard).market();
   }
 
-  PresencePublisher getPresence() {
+  /** Sends another gateway's sessions to each linked loop of {@code nodeIds}. */
+  public void forwardPresence(List<Integer> nodeIds, ForwardedPresence sessions) {
+    links.forEach(
+        (endpoint, link) -> {
+          if (nodeIds.contains(endpoint.nodeId()) && link.isReachable()) {
+            link.sendOnAllConnections(sessions::send);
+          }
+        });
+  }
+
+  public PresencePublisher getPresence() {
     return presence;
   }
 

@@ -36,7 +36,7 @@ public final class MatchingLink {
 
   private final EventLoop loop;
   private final Listener listener;
-  private final Endpoint endpoint;
+  private final Endpoint.Service endpoint;
   // Copies of the frames that arrived after heldMessage.
   private final Queue<byte[]> heldFrames = new ArrayDeque<>();
   private @Nullable HeldMessage heldMessage;
@@ -44,7 +44,7 @@ public final class MatchingLink {
   private @Nullable MonitoredConnection current;
   private @Nullable MonitoredConnection replaced;
 
-  public MatchingLink(EventLoop loop, Endpoint endpoint, Listener listener) {
+  public MatchingLink(EventLoop loop, Endpoint.Service endpoint, Listener listener) {
     this.loop = loop;
     this.listener = listener;
     this.endpoint = endpoint;
@@ -54,6 +54,10 @@ public final class MatchingLink {
   /** Returns the open connection, or null while there is none. */
   public @Nullable Connection getConnection() {
     return link.getConnection();
+  }
+
+  int getNodeId() {
+    return endpoint.nodeId();
   }
 
   public void close() {

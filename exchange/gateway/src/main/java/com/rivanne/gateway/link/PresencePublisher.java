@@ -3,8 +3,10 @@ package com.rivanne.gateway.link;
 import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
 import com.rivanne.cluster.shard.PresenceUpdate.State;
+import com.rivanne.protocol.wire.Logon;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +27,19 @@ public final class PresencePublisher {
   // Input that is read sooner after a pause can have waited in a socket.
   private static final long STALE_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  private static final int TICKS_PER_FORWARDING = 5;
+  private static final long RECENT_DISMISSAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long UNREPORTED_DISMISSAL_NS =
+      TimeUnit.MILLISECONDS.toNanos(Logon.MAX_GRACE_PERIOD_MS);
+
+  /** Takes the sessions to report to {@code nodeIds} through other gateways. */
+  public interface Forwarder {
+    void reportSessions(int loopIndex, List<Integer> nodeIds, List<Long> sessionIds);
+  }
+
+  /** Each new link gets {@code event} for {@code retentionNs}. */
+  private record Dismissal(SessionEvent event, long retentionNs) {}
+
   private final EventLoop loop;
   private final int loopIndex;
   private final Collection<MatchingLink> links;
@@ -33,6 +48,11 @@ public final class PresencePublisher {
   // The latest end of a connection, for each session that has another.
   private final Map<Long, Long> endTimesNs = new HashMap<>();
   private final Set<Long> unconfirmedIds = new HashSet<>();
+  // By session ID, the connections that act for another client, even those whose logon is refused.
+  private final Map<Long, Integer> relayCounts = new HashMap<>();
+  private final Map<Long, Dismissal> dismissalsById = new LinkedHashMap<>();
+  private Forwarder forwarder = (_, _, _) -> {};
+  private long tickCount;
   private long tickTimeNs;
   private long resumeTimeNs;
 
@@ -43,7 +63,20 @@ public final class PresencePublisher {
     tickTimeNs = loop.getTimeNs();
   }
 
+  public void setForwarder(Forwarder value) {
+    forwarder = value;
+  }
+
+  public void addRelay(long sessionId) {
+    relayCounts.merge(sessionId, 1, Integer::sum);
+  }
+
+  public void removeRelay(long sessionId) {
+    relayCounts.computeIfPresent(sessionId, (_, count) -> count == 1 ? null : count - 1);
+  }
+
   public void addConnection(long sessionId) {
+    dismissalsById.remove(sessionId);
     connectionCounts.merge(sessionId, 1, Integer::sum);
     logonTimesNs.put(sessionId, loop.getTimeNs());
     unconfirmedIds.remove(sessionId);
@@ -80,7 +113,15 @@ public final class PresencePublisher {
 
   /** Call when this gateway sends the session's client away, or refuses its logon. */
   public void onDismissal(long sessionId) {
-    broadcastEvents(List.of(new SessionEvent(sessionId, State.DISMISSED, loop.getTimeNs())));
+    boolean isRelay = relayCounts.containsKey(sessionId);
+    State state = isRelay ? State.DISMISSED_BY_RELAY : State.DISMISSED;
+    var event = new SessionEvent(sessionId, state, loop.getTimeNs());
+    // A relay's client may be refused no further logon before the nodes have restarted.
+    boolean unreported = isRelay && links.stream().noneMatch(MatchingLink::isReachable);
+    dismissalsById.put(
+        sessionId,
+        new Dismissal(event, unreported ? UNREPORTED_DISMISSAL_NS : RECENT_DISMISSAL_NS));
+    broadcastEvents(List.of(event));
   }
 
   /** Detects a pause, in which a client can have vanished without a close. */
@@ -91,10 +132,39 @@ public final class PresencePublisher {
       broadcastEvents(listSessions());
     }
     tickTimeNs = loop.getTimeNs();
+    if (++tickCount % TICKS_PER_FORWARDING == 0) {
+      dismissalsById.values().removeIf(each -> getAgeNs(each) > each.retentionNs());
+      forwardSessions();
+    }
   }
 
   public void onLinkOpen(Connection connection) {
-    new PresenceUpdate(loopIndex, listSessions()).send(connection);
+    List<SessionEvent> events = new ArrayList<>(listSessions());
+    dismissalsById.values().forEach(dismissal -> events.add(dismissal.event()));
+    new PresenceUpdate(loopIndex, events).send(connection);
+  }
+
+  private long getAgeNs(Dismissal dismissal) {
+    return loop.getTimeNs() - dismissal.event().timeNs();
+  }
+
+  private void forwardSessions() {
+    List<Integer> nodeIds =
+        links.stream()
+            .filter(link -> link.getConnection() == null)
+            .map(MatchingLink::getNodeId)
+            .distinct()
+            .toList();
+    if (nodeIds.isEmpty()) {
+      return;
+    }
+    List<Long> sessionIds = new ArrayList<>(logonTimesNs.keySet());
+    dismissalsById.values().stream()
+        .filter(dismissal -> getAgeNs(dismissal) <= RECENT_DISMISSAL_NS)
+        .forEach(dismissal -> sessionIds.add(dismissal.event().sessionId()));
+    if (!sessionIds.isEmpty()) {
+      forwarder.reportSessions(loopIndex, nodeIds, sessionIds);
+    }
   }
 
   /** Returns whether this loop has been paused since its last tick. */

@@ -3,11 +3,11 @@ package com.rivanne.node.control;
 import com.rivanne.cluster.shard.PresenceBarrier;
 import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
+import com.rivanne.cluster.shard.PresenceUpdate.State;
 import com.rivanne.transport.OffloadableConnection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +22,7 @@ public final class LinkPresence {
 
   private static final long MAX_SILENCE_NS =
       MAX_SILENT_TICKS * SessionPresence.TICK_INTERVAL.toNanos();
+  private static final int MAX_TICKS_SINCE_RECENT_FRAME = 10;
   // The first ping can be old, or precede the closes that a resumed gateway has yet to read.
   private static final int PINGS_PER_CONFIRMATION = 3;
 
@@ -46,7 +47,7 @@ public final class LinkPresence {
   private boolean closed;
   private boolean closedLocally;
 
-  private record GatewayLoop(int nodeId, int loopIndex) {}
+  record GatewayLoop(int nodeId, int loopIndex) {}
 
   LinkPresence(SessionPresence allLinks, OffloadableConnection connection) {
     this.connection = connection;
@@ -60,13 +61,20 @@ public final class LinkPresence {
   }
 
   public void applyUpdate(int gatewayId, PresenceUpdate update) {
+    var sender = new GatewayLoop(gatewayId, update.loopIndex());
+    // A link starts with the recent dismissals, which an earlier link has reported too.
+    boolean skipsDismissals = source == null && !allLinks.addLinkedLoop(sender);
     for (SessionEvent event : update.events()) {
       long sessionId = event.sessionId();
       long timeNs = gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs());
       switch (event.state()) {
         case CONNECTED -> addSession(sessionId, timeNs);
         case UNCONFIRMED -> addUnconfirmedSession(sessionId, timeNs);
-        case DISMISSED -> allLinks.onDismissal(sessionId);
+        case DISMISSED, DISMISSED_BY_RELAY -> {
+          if (!skipsDismissals) {
+            allLinks.onDismissal(sessionId, event.state() == State.DISMISSED_BY_RELAY);
+          }
+        }
         case DISCONNECTED -> removeSession(sessionId, timeNs);
         case DISCONNECTED_EARLIER -> {
           boolean wasConnected = isConnected(sessionId);
@@ -78,9 +86,9 @@ public final class LinkPresence {
       }
     }
     if (source == null) {
-      source = new GatewayLoop(gatewayId, update.loopIndex());
+      source = sender;
       allLinks.getLinksBefore(this).stream()
-          .filter(link -> Objects.equals(link.source, source))
+          .filter(link -> link.hasSource(sender))
           .forEach(LinkPresence::onReplaced);
     }
   }
@@ -106,8 +114,25 @@ public final class LinkPresence {
     this.closedLocally = closedLocally;
     // This node closes a link whose gateway does not answer, which says nothing of the clients.
     if (!closedLocally) {
+      if (source != null && hasRecentFrame()) {
+        allLinks.setGatewayExited(getGatewayId(), /* exited= */ true);
+      }
       disconnectSessions();
+    } else if (source != null && isResponsive()) {
+      allLinks.expectLink(source);
     }
+  }
+
+  int getGatewayId() {
+    return connection.getPeerNodeId();
+  }
+
+  boolean hasSource(GatewayLoop gatewayLoop) {
+    return gatewayLoop.equals(source);
+  }
+
+  boolean hasRecentFrame() {
+    return silentTicks < MAX_TICKS_SINCE_RECENT_FRAME;
   }
 
   boolean isClosed() {
@@ -188,6 +213,7 @@ public final class LinkPresence {
 
   private void recordPing(long timeNs) {
     pingTimeNs = timeNs;
+    allLinks.setGatewayExited(getGatewayId(), /* exited= */ false);
     if (++pingCountSinceGap == PINGS_PER_CONFIRMATION) {
       for (long sessionId : logonTimesNs.keySet()) {
         if (!idsAwaitingEvent.contains(sessionId) && unconfirmedIds.remove(sessionId)) {

@@ -1,14 +1,21 @@
 package com.rivanne.node.control;
 
+import com.rivanne.cluster.ClusterView;
+import com.rivanne.cluster.Role;
+import com.rivanne.cluster.shard.ForwardedPresence;
 import com.rivanne.cluster.shard.PresenceBarrier;
+import com.rivanne.node.control.LinkPresence.GatewayLoop;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.OffloadableConnection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * What one matching loop has seen of the cancel-on-disconnect sessions on all gateways, whether or
@@ -25,9 +32,15 @@ public final class SessionPresence {
   private final List<DisconnectWatcher> watchers = new ArrayList<>();
   // Of the sessions that have lost a connection within the longest grace period, oldest first.
   private final SequencedMap<Long, ConnectionEnd> connectionEnds = new LinkedHashMap<>();
-  // When each dismissed session that has not returned starts its grace periods, earliest first.
-  private final SequencedMap<Long, Long> dismissalEndTicks = new LinkedHashMap<>();
+  private final Dismissals dismissals = new Dismissals();
+  // Those whose own link tells of their sessions, if only by its silence or its close.
+  private final Set<GatewayLoop> linkedLoops = new HashSet<>();
+  // The gateways that have closed a working link, and so refuse a client's connection at once.
+  private final BitSet exitedGatewayIds = new BitSet();
   private final EventLoop loop;
+  private final ClusterView view;
+  // Until this tick, a dismissed client may still be waiting for a gateway that was silent.
+  private long silenceExpiryTick;
   private long tick;
   private long tickTimeNs;
   private long pauseExpiryTick;
@@ -39,8 +52,9 @@ public final class SessionPresence {
   /** The latest time at which a session was connected, which is kept until {@code evictionTick}. */
   private record ConnectionEnd(long timeNs, long evictionTick) {}
 
-  public SessionPresence(EventLoop loop) {
+  public SessionPresence(EventLoop loop, ClusterView view) {
     this.loop = loop;
+    this.view = view;
     tickTimeNs = loop.getTimeNs();
   }
 
@@ -67,6 +81,29 @@ public final class SessionPresence {
     endDismissals();
     evictConnectionEnds();
     watchers.forEach(DisconnectWatcher::onTick);
+  }
+
+  /** Keeps periods from starting while the sessions' gateway loop has yet to connect. */
+  public void applyForwarded(ForwardedPresence sessions) {
+    if (!linkedLoops.contains(new GatewayLoop(sessions.gatewayId(), sessions.loopIndex()))) {
+      sessions.sessionIds().forEach(sessionId -> onDismissal(sessionId, /* hasRelay= */ false));
+    }
+  }
+
+  /** Returns whether {@code source} had yet to connect. */
+  boolean addLinkedLoop(GatewayLoop source) {
+    return linkedLoops.add(source);
+  }
+
+  /** Call when this node has closed a working link, which {@code source} will replace. */
+  void expectLink(GatewayLoop source) {
+    if (links.stream().noneMatch(link -> !link.isClosed() && link.hasSource(source))) {
+      linkedLoops.remove(source);
+    }
+  }
+
+  void setGatewayExited(int gatewayId, boolean exited) {
+    exitedGatewayIds.set(gatewayId, exited);
   }
 
   long getTick() {
@@ -116,7 +153,7 @@ public final class SessionPresence {
 
   /** Returns whether a session has a connection, even an unconfirmed or just dismissed one. */
   boolean mayBeConnected(long sessionId) {
-    return dismissalEndTicks.containsKey(sessionId)
+    return dismissals.contains(sessionId)
         || links.stream().anyMatch(link -> link.mayBeConnected(sessionId));
   }
 
@@ -124,13 +161,16 @@ public final class SessionPresence {
     return links.stream().anyMatch(link -> !link.isClosed());
   }
 
-  /** Treats the session as connected and silent, until it logs on or the silence has lasted 3 s. */
-  void onDismissal(long sessionId) {
-    dismissalEndTicks.putLast(sessionId, tick + LinkPresence.MAX_SILENT_TICKS);
+  /**
+   * Treats the session as connected and silent, until it logs on or the silence has lasted 3 s. If
+   * it {@code hasRelay}, that continues while its client may be waiting for a silent gateway.
+   */
+  void onDismissal(long sessionId, boolean hasRelay) {
+    dismissals.addSession(sessionId, tick, hasRelay);
   }
 
   void clearDismissal(long sessionId) {
-    dismissalEndTicks.remove(sessionId);
+    dismissals.removeSession(sessionId);
   }
 
   void addWatcher(DisconnectWatcher watcher) {
@@ -195,9 +235,24 @@ public final class SessionPresence {
   }
 
   private void endDismissals() {
-    while (!dismissalEndTicks.isEmpty() && dismissalEndTicks.firstEntry().getValue() <= tick) {
-      onDisconnect(dismissalEndTicks.pollFirstEntry().getKey(), getTimeNs());
+    if (dismissals.isEmpty()) {
+      return;
     }
+    if (isAnyGatewaySilent()) {
+      silenceExpiryTick = tick + LinkPresence.MAX_SILENT_TICKS;
+    }
+    dismissals
+        .removeEnded(tick, sessionId -> tick < silenceExpiryTick && !isConnected(sessionId))
+        .forEach(sessionId -> onDisconnect(sessionId, getTimeNs()));
+  }
+
+  private boolean isAnyGatewaySilent() {
+    var answeringIds = (BitSet) exitedGatewayIds.clone();
+    links.stream()
+        .filter(link -> !link.isClosed() && link.hasRecentFrame())
+        .forEach(link -> answeringIds.set(link.getGatewayId()));
+    return view.getConfig().getNodes(Role.GATEWAY).stream()
+        .anyMatch(gateway -> !answeringIds.get(gateway.id()));
   }
 
   private void evictConnectionEnds() {

@@ -52,7 +52,7 @@ public final class MatchingRole implements StateMachineFactory {
     hashSeed = loop.getRandom().nextLong();
     var offloader =
         new SocketOffloader(loop, host.getEventLoops(), config.minOffloadedRequestsPerSecond());
-    var shardService = new ShardService(loop, view, new SessionPresence(loop), offloader);
+    var shardService = new ShardService(loop, view, new SessionPresence(loop, view), offloader);
     long loopHeapBytes = host.getMaxHeapBytes() / host.getEventLoops().size();
     var retryCache = new RetryCache(config.history().retryCacheCapacity(), loopHeapBytes);
     context =

@@ -8,6 +8,7 @@ import com.rivanne.cluster.shard.ClosedStreams;
 import com.rivanne.cluster.shard.ClosureNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
 import com.rivanne.cluster.shard.FenceMessage;
+import com.rivanne.cluster.shard.ForwardedPresence;
 import com.rivanne.cluster.shard.MarketMessage;
 import com.rivanne.cluster.shard.PageRequest;
 import com.rivanne.cluster.shard.Ping;
@@ -187,6 +188,8 @@ final class ShardService {
         case PRESENCE ->
             presence.applyUpdate(connection.getPeerNodeId(), PresenceUpdate.readFrom(frame));
         case PRESENCE_BARRIER -> presence.onBarrierEcho(PresenceBarrier.readFrom(frame));
+        case FORWARDED_PRESENCE ->
+            sessionPresence.applyForwarded(ForwardedPresence.readFrom(frame));
         case CLOSURES -> applyClosures(ClosureNotice.readFrom(frame));
         case FEED_UPDATE -> onFeedUpdate(FeedUpdate.readFrom(frame));
         case PAGE_REQUEST -> onPageRequest(PageRequest.readFrom(frame));
