@@ -9,6 +9,7 @@ final class RequestWindow {
   // Unless the window is empty, the slot of firstSequence is occupied.
   private long firstSequence;
   private long endSequence;
+  private int requestCount;
 
   RequestWindow(long nextSequence) {
     firstSequence = nextSequence;
@@ -44,12 +45,33 @@ final class RequestWindow {
       slots = grown;
     }
     slots[getIndex(endSequence++, slots.length)] = pending;
+    requestCount++;
+  }
+
+  /** Returns whether a finished request lies between two pending ones, or after the last. */
+  boolean hasGap() {
+    return requestCount < getSpan();
+  }
+
+  /** Gives the pending requests consecutive sequences, in order, from the end sequence on. */
+  void renumberRequests() {
+    @Nullable PendingRequest[] oldSlots = slots;
+    long oldFirstSequence = firstSequence;
+    slots = new PendingRequest[oldSlots.length];
+    firstSequence = endSequence;
+    for (long sequence = oldFirstSequence; sequence < firstSequence; sequence++) {
+      PendingRequest pending = oldSlots[getIndex(sequence, oldSlots.length)];
+      if (pending != null) {
+        slots[getIndex(endSequence++, slots.length)] = pending;
+      }
+    }
   }
 
   PendingRequest removeRequest(long sequence) {
     PendingRequest removed =
         Objects.requireNonNull(findRequest(sequence), "sequence is not pending");
     slots[getIndex(sequence, slots.length)] = null;
+    requestCount--;
     while (firstSequence < endSequence && findRequest(firstSequence) == null) {
       firstSequence++;
     }

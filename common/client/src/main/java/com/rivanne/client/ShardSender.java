@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
  * Sends one session's requests for one shard in order, and decides when each has its result. Owned
  * by the session's event loop. Any call to the listener may submit a request or close the session.
  *
- * <p>A request keeps its sequence for its lifetime and has at most one attempt in flight. Retries
+ * <p>A request has at most one attempt in flight. Retries
  * are go-back-N: after a refusal the sender suspends, waits for the attempts in flight, backs off,
  * and starts again at the oldest request. It then sends as many attempts as got a final result
  * while it waited, at least one, and raises that limit with each final result. So wasted attempts
  * stay proportional to progress, and a busy session keeps its share of a shard whose queue is full.
+ *
+ * <p>A shard answers a duplicate behind a refusal, but does not decide its sequence. Its successor
+ * would be refused again, at the cost of a round for each duplicate. So a window with such gaps
+ * starts again with new sequences. These follow all earlier ones, and so enable no old attempt.
  *
  * <p>An unanswered attempt can reach the shard at any time, and requires only its direct
  * predecessor. So before strict order continues behind an undecided request, it moves the remaining
@@ -309,6 +313,10 @@ final class ShardSender {
     // A higher limit is near the one at which the shard refused, so it only doubles.
     inFlightLimitIncrement =
         inFlightLimit <= IN_FLIGHT_LIMIT_AFTER_LOGON ? PROBING_LIMIT_INCREMENT : 1;
+    if (options.retryRefusals() && inFlightCount == 0 && window.hasGap() && undecided.isEmpty()) {
+      window.renumberRequests();
+      steadySequence = window.getEndSequence();
+    }
     nextSendSequence = window.getFirstSequence();
     sendWaitingRequests();
   }

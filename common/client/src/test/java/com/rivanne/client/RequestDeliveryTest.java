@@ -54,6 +54,27 @@ class RequestDeliveryTest {
   }
 
   @Test
+  void shouldRecoverFromOneRefusalAtOnceAlthoughDuplicatesFollowIt() {
+    RivanneClient client = fixture.connectClient(RETRYING);
+    fixture.awaitValue(client.submitRequest(ORDER));
+    List<Reason> refusals = new ArrayList<>(List.of(Reason.GATEWAY_QUEUE_FULL));
+    venue.refusalPolicy = _ -> refusals.isEmpty() ? Reason.NONE : refusals.remove(0);
+    List<String> ids = IntStream.range(0, 1_000).mapToObj(number -> "id" + number).toList();
+
+    List<CompletableFuture<Result>> results = new ArrayList<>();
+    for (int index = 0; index < ids.size(); index++) {
+      results.add(client.submitRequest(createOrder(ids.get(index), "AAA")));
+      if (index % 10 == 0) {
+        results.add(client.submitRequest(ORDER));
+      }
+    }
+
+    assertThat(results).allMatch(result -> fixture.awaitValue(result).isAccepted());
+    assertThat(venue.orderIdsByClientId.keySet().stream().skip(1)).isEqualTo(ids);
+    assertThat(venue.attemptCount).isEqualTo(1 + results.size() + ids.size());
+  }
+
+  @Test
   void shouldReportUnknownUntilAFinalResultArrives() {
     RivanneClient client = fixture.connectClient(ClientOptions.DEFAULT);
     venue.resultsDropped = true;
