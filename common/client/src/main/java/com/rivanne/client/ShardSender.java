@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * Sends one session's requests for one shard in order, and decides when each has its result. Owned
  * by the session's event loop. Any call to the listener may submit a request or close the session.
  *
- * <p>A request has at most one attempt in flight. Retries
- * are go-back-N: after a refusal the sender suspends, waits for the attempts in flight, backs off,
- * and starts again at the oldest request. It then sends as many attempts as got a final result
- * while it waited, at least one, and raises that limit with each final result. So wasted attempts
- * stay proportional to progress, and a busy session keeps its share of a shard whose queue is full.
+ * <p>A request has at most one attempt in flight. Retries are go-back-N: after a refusal the sender
+ * suspends, waits for the attempts in flight, backs off, and starts again at the oldest request. It
+ * then sends as many attempts as got a final result while it waited, at least one, and raises that
+ * limit with each final result. So wasted attempts stay proportional to progress, and a busy
+ * session keeps its share of a shard whose queue is full.
  *
  * <p>A shard answers a duplicate behind a refusal, but does not decide its sequence. Its successor
  * would be refused again, at the cost of a round for each duplicate. So a window with such gaps

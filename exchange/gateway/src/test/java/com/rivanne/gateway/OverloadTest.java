@@ -12,6 +12,7 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +131,74 @@ class OverloadTest {
 
     runSteps(3 * STEPS_PER_SECOND, 2 * CAPACITY, CAPACITY);
     runSteps(7 * STEPS_PER_SECOND / 2, 0, CAPACITY);
+
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
+  }
+
+  @Test
+  void shouldHoldTheRequestsOfASenderThatRetriesInOrderWhileTheShardAnswers() {
+    retriesInOrder = true;
+    // The last requests wait for 8 s, nearly all of that in the gateway.
+    startGateway(MAX_SESSION_REQUESTS, 1);
+
+    runSteps(STEPS_PER_SECOND, 9 * CAPACITY / 2, CAPACITY / 2);
+    runSteps(9 * STEPS_PER_SECOND, 0, CAPACITY / 2);
+
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
+  }
+
+  @Test
+  void shouldExpireOnlyTheRequestsOfOtherSendersInTheSameBatches() {
+    retriesInOrder = true;
+    startGateway(MAX_SESSION_REQUESTS, 1);
+    TestClient other = fixture.logOn("bureau");
+    for (int number = 1; number <= STEPS_PER_SECOND; number++) {
+      other.sendOrder(1, 0, 1_000_000 + number);
+      runSteps(1, 4 * CAPACITY, CAPACITY / 2);
+    }
+
+    runSteps(11 * STEPS_PER_SECOND / 2, 0, CAPACITY / 2);
+    assertThat(other.getReasons())
+        .hasSize(STEPS_PER_SECOND)
+        .containsOnly(Reason.NONE, Reason.GATEWAY_QUEUE_FULL);
+    runSteps(3 * STEPS_PER_SECOND, 0, CAPACITY / 2);
+    assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
+    assertThat(fixture.shards.get(0).appliedRequests)
+        .hasSize(sentCount + Collections.frequency(other.getReasons(), Reason.NONE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldRefuseOnArrivalWhatWouldWaitTooLong(boolean isRetrying) {
+    retriesInOrder = isRetrying;
+    // Too few requests wait for the limit of an overloaded shard to start.
+    startGateway(1 << 18, 1);
+    int capacity = 3 * CAPACITY;
+    int rate = 3 * capacity;
+
+    for (int step = 0; step < 10 * STEPS_PER_SECOND; step++) {
+      List<Integer> resultCounts = clients.stream().map(client -> client.results.size()).toList();
+      runSteps(1, rate, capacity);
+
+      int firstSequence = (sentCount - rate) / SESSION_COUNT;
+      for (int index = 0; index < SESSION_COUNT; index++) {
+        List<TestClient.Result> results = clients.get(index).results;
+        assertThat(results.subList(resultCounts.get(index), results.size()))
+            .allMatch(
+                result -> result.reason() == Reason.NONE || result.sequence() >= firstSequence);
+      }
+    }
+    assertThat(countResults(Reason.GATEWAY_QUEUE_FULL)).isPositive();
+  }
+
+  @Test
+  void shouldRefuseNoSenderThatRetriesInOrderWhileANewLeaderIsSlow() {
+    retriesInOrder = true;
+    int rate = CAPACITY * 9 / 10;
+    runSteps(STEPS_PER_SECOND, rate, CAPACITY);
+    runSteps(3 * STEPS_PER_SECOND / 2, rate, 0);
+    runSteps(2 * STEPS_PER_SECOND, rate, CAPACITY / 2);
+    runSteps(3 * STEPS_PER_SECOND, 0, CAPACITY);
 
     assertThat(countResults(Reason.NONE)).isEqualTo(sentCount);
   }

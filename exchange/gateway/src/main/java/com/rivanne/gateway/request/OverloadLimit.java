@@ -75,6 +75,8 @@ final class OverloadLimit {
   private int ticksSinceExcess;
   private int ticksSinceSharing = WINDOW_TICKS;
   private boolean watchingInstruments;
+  private long backloggedTickCount;
+  private int backloggedRate;
 
   OverloadLimit(int minLimit) {
     this.minLimit = minLimit;
@@ -83,6 +85,19 @@ final class OverloadLimit {
   /** Returns the queue length from which orders for the busiest instruments are refused. */
   int getLimit() {
     return limit;
+  }
+
+  /**
+   * Returns the mean answers in a tick of the last second, if the shard answered throughout it and
+   * always had more waiting. Otherwise its capacity is unknown, and this returns 0.
+   */
+  int getBackloggedRate() {
+    return backloggedRate;
+  }
+
+  /** Returns for how many ticks the leader has had a backlog without interruption. */
+  long getBackloggedTickCount() {
+    return backloggedTickCount;
   }
 
   /** Returns whether {@link #countRequest} must see every request that is offered. */
@@ -131,6 +146,8 @@ final class OverloadLimit {
   void clearLimit() {
     unloadedRoundTripTicks = MAX_LIMITED_QUEUE_TICKS;
     limit = NO_LIMIT;
+    backloggedTickCount = 0;
+    backloggedRate = 0;
   }
 
   /** Ends a tick. Unless {@code mayStartLimit}, a limit can only continue or end. */
@@ -139,6 +156,10 @@ final class OverloadLimit {
     appendCount(growthCounts, queueLength - previousQueueLength + overflowCount);
     previousQueueLength = queueLength;
     updateLimit(queueLength, mayStartLimit, isLeaderSaturated);
+    int meanRate = (int) (sumCounts(answerCounts, 0, WINDOW_TICKS) / WINDOW_TICKS);
+    boolean isBacklogged = queueLength > WATCHED_QUEUE_TICKS * meanRate;
+    backloggedTickCount = isBacklogged ? backloggedTickCount + 1 : 0;
+    backloggedRate = backloggedTickCount >= WINDOW_TICKS && keptAnswering() ? meanRate : 0;
     if (!watchingInstruments && answerCount > 0) {
       unloadedRoundTripTicks =
           Math.min(ROUND_TRIP_GROWTH_FACTOR * unloadedRoundTripTicks, MAX_LIMITED_QUEUE_TICKS);
@@ -179,14 +200,18 @@ final class OverloadLimit {
     limit = minLimit + (int) ((unloadedRoundTripTicks + limitTicks) * rate);
   }
 
-  private boolean isOverloaded(int queueLength) {
+  private boolean keptAnswering() {
     int silentTicks = 0;
     for (int count : answerCounts) {
       silentTicks += count == 0 ? 1 : 0;
     }
+    return silentTicks <= MAX_SILENT_TICKS;
+  }
+
+  private boolean isOverloaded(int queueLength) {
     // A fast shard's queue reaches the fixed limits first.
     int minQueueTicks = overflowCount > 0 ? WATCHED_QUEUE_TICKS : OVERLOADED_QUEUE_TICKS;
-    return silentTicks <= MAX_SILENT_TICKS
+    return keptAnswering()
         && queueLength > getQueueLength(minQueueTicks)
         && hasGrown(0, 1)
         && hasGrown(0, EDGE_TICKS)

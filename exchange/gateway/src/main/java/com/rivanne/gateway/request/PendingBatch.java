@@ -105,6 +105,7 @@ final class PendingBatch {
     senders[offset] = ((long) request.getRequest().getFirm() << Integer.SIZE) | session.getSlot();
     senders[offset + 1] = request.getSequence();
     sessions.addRequestCount(session.getSlot(), shard, 1);
+    sessions.recordRetryMode(session.getSlot(), request.isPredecessorRequired());
   }
 
   /** Records that a copy was sent whose outcome the gateway will never learn. */
@@ -175,6 +176,23 @@ final class PendingBatch {
       }
     }
     return outstandingCount - requestCount;
+  }
+
+  /**
+   * Refuses and removes the requests of an unsent batch, except those of sessions that retry in
+   * order. Returns the number by which the batch has shrunk.
+   */
+  int refuseUnorderedRequests(Reason reason) {
+    int previousCount = requestCount;
+    for (int index = 0; index < requestCount; index++) {
+      if (!sessions.retriesInOrder((int) senders[2 * index])) {
+        addResult(index, reason, OrderIds.NONE, 0);
+      }
+    }
+    if (resultCount > 0) {
+      removeObsoleteRequests();
+    }
+    return previousCount - requestCount;
   }
 
   void markSent(long batchNumber) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The requests for one shard that wait before they are forwarded, in one FIFO queue for each
@@ -69,11 +70,33 @@ final class RequestBacklogs {
   }
 
   /**
-   * Moves whole batches to {@code target} while their window has space. Batches created through
-   * {@code expiredTick}, and those of a revoked credential, move in any case, for the caller to
-   * refuse.
+   * Passes each batch created through {@code expiredTick} to {@code expiry}, which returns whether
+   * it has released the batch, and may remove requests from one that it has not.
    */
-  void moveBatches(ArrayDeque<PendingBatch> target, long expiredTick) {
+  void expireBatches(long expiredTick, Predicate<PendingBatch> expiry) {
+    for (Backlog backlog : backlogs.values()) {
+      Iterator<PendingBatch> batches = backlog.batches.iterator();
+      while (batches.hasNext()) {
+        PendingBatch batch = batches.next();
+        if (batch.getCreationTick() > expiredTick) {
+          break;
+        }
+        addRequestCount(backlog, -batch.getRequestCount());
+        if (expiry.test(batch)) {
+          batches.remove();
+        } else {
+          addRequestCount(backlog, batch.getRequestCount());
+        }
+      }
+    }
+    backlogs.values().removeIf(backlog -> backlog.batches.isEmpty());
+  }
+
+  /**
+   * Moves whole batches to {@code target} while their window has space. Those of a revoked
+   * credential move in any case, for the caller to drop.
+   */
+  void moveBatches(ArrayDeque<PendingBatch> target) {
     if (isEmpty()) {
       return;
     }
@@ -84,8 +107,7 @@ final class RequestBacklogs {
       Backlog backlog = entry.getValue();
       while (!backlog.batches.isEmpty()
           && (window.hasSpace(usage, usage.getRequestCount(shard) - backlog.requestCount)
-              || usage.isRevoked()
-              || backlog.batches.getFirst().getCreationTick() <= expiredTick)) {
+              || usage.isRevoked())) {
         addRequestCount(backlog, -backlog.batches.getFirst().getRequestCount());
         target.addLast(backlog.batches.removeFirst());
       }

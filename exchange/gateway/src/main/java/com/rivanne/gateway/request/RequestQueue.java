@@ -34,9 +34,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Beyond the {@link OverloadLimit}, a request is refused, unless it requires its predecessor.
  * Its sender would send it and all later ones again, and the shard would idle during those round
  * trips. So such a request waits in its credential's backlog instead.
+ *
+ * <p>A refusal should not wait in the queue. So an order that would wait too long at the shard's
+ * current rate is refused when it arrives. If the rate then falls, a request is still refused once
+ * it has waited for 5 s, unless its sender retries in order and the shard still answers.
  */
 public final class RequestQueue {
   private static final int TIMEOUT_TICKS = 50;
+  // Expected waits: below TIMEOUT_TICKS, and below the client library's default requestTimeout.
+  private static final int MAX_WAIT_TICKS = 35;
+  private static final int MAX_ORDERED_WAIT_TICKS = 80;
 
   private static final long NO_TICK = -1;
 
@@ -115,6 +122,7 @@ public final class RequestQueue {
       overload.recordSharing();
     }
     if (session.followsRefusal(shard, request)
+        || wouldWaitTooLong(session, request.getRequest())
         || !tryFreeQueueSpace(session, request.getRequest())
         || isRefusedByOverload(session, request)) {
       session.recordRefusal(shard, request.getSequence());
@@ -134,7 +142,10 @@ public final class RequestQueue {
       sendTask.requestRunBeforeWrite(leader.getConnection());
     }
     int batchSpace = RequestBatch.MAX_REQUEST_COUNT - batch.getRequestCount();
-    int queueSpace = overload.isWatchingInstruments() ? 0 : uncontendedRequestCount - requestCount;
+    int queueSpace =
+        overload.isWatchingInstruments() || overload.getBackloggedRate() > 0
+            ? 0
+            : uncontendedRequestCount - requestCount;
     openBatch = batch;
     uncheckedCount = backlogs.isEmpty() ? Math.min(batchSpace, queueSpace) : 0;
   }
@@ -197,20 +208,54 @@ public final class RequestQueue {
         batch.answerRemainingRequests(Reason.TIMEOUT);
       }
     }
-    Reason refusal = leader.getConnection() == null ? Reason.NO_LEADER : Reason.GATEWAY_QUEUE_FULL;
-    backlogs.moveBatches(unsentBatches, expiredTick);
+    boolean isAnswering = lastResultTick > expiredTick;
     // A batch from a backlog can be older than those before it.
-    for (int remaining = unsentBatches.size(); remaining > 0; remaining--) {
-      PendingBatch batch = unsentBatches.removeFirst();
-      if (batch.getCreationTick() <= expiredTick) {
-        batch.answerRemainingRequests(refusal);
-        releaseBatch(batch);
-      } else {
-        unsentBatches.addLast(batch);
-      }
-    }
+    unsentBatches.removeIf(
+        batch -> batch.getCreationTick() <= expiredTick && expireBatch(batch, isAnswering));
+    backlogs.expireBatches(expiredTick, batch -> expireBatch(batch, isAnswering));
     // The leader's link may have become responsive again.
     sendBatches();
+  }
+
+  /** Returns whether no request of the unsent {@code batch} remains, and it is released. */
+  private boolean expireBatch(PendingBatch batch, boolean isShardAnswering) {
+    Reason refusal = leader.getConnection() == null ? Reason.NO_LEADER : Reason.GATEWAY_QUEUE_FULL;
+    if (isShardAnswering) {
+      uncountRequests(batch.refuseUnorderedRequests(refusal));
+      if (batch.getRequestCount() > 0) {
+        return false;
+      }
+    }
+    batch.answerRemainingRequests(refusal);
+    releaseBatch(batch);
+    return true;
+  }
+
+  /**
+   * A credential's requests advance by its forwarded ones whenever the shard has answered all that
+   * is forwarded. Cancels pass, and so does a session that holds less than the smallest window. A
+   * new leader can be slow for seconds, so a sender that retries in order passes until the timeout.
+   */
+  private boolean wouldWaitTooLong(Session session, OrderRequest request) {
+    int answersPerTick = overload.getBackloggedRate();
+    boolean isOrdered = sessions.retriesInOrder(session.getSlot());
+    if (answersPerTick == 0
+        || !request.hasTerms()
+        || session.getRequestCount(shard) < limits.credential().requestWindow()
+        || (isOrdered && overload.getBackloggedTickCount() < TIMEOUT_TICKS)) {
+      return false;
+    }
+    CredentialUsage usage = session.getUsage();
+    int ownCount = usage.getRequestCount(shard);
+    int ownForwardedCount = ownCount - backlogs.getRequestCount(usage);
+    long forwardedCount = (long) requestCount - backlogs.getRequestCount();
+    long maxTicks = isOrdered ? MAX_ORDERED_WAIT_TICKS : MAX_WAIT_TICKS;
+    if (forwardedCount * ownCount <= maxTicks * answersPerTick * ownForwardedCount
+        || ownForwardedCount == 0) {
+      return false;
+    }
+    overload.recordOverflow();
+    return true;
   }
 
   private boolean needsBacklog(CredentialUsage usage, RequestRecord request) {
@@ -303,7 +348,7 @@ public final class RequestQueue {
 
   private void sendBatches() {
     uncheckedCount = 0;
-    backlogs.moveBatches(unsentBatches, NO_TICK);
+    backlogs.moveBatches(unsentBatches);
     Connection connection = leader.getConnection();
     while (connection != null && !unsentBatches.isEmpty() && inFlight.hasSpace()) {
       PendingBatch batch = unsentBatches.removeFirst();

@@ -10,8 +10,11 @@
  *   <tr><th>Situation<th>Result<th>Reason
  *   <tr><td>The shard answered<td>the shard's<td>the shard's
  *   <tr><td>The shard answered {@code busy} to a resent copy<td>{@code unknown}<td>{@code timeout}
- *   <tr><td>A queue limit is reached, the shard is overloaded, or the request waited 5 s behind
- *       others<td>{@code busy}<td>{@code gateway_queue_full}
+ *   <tr><td>On arrival: a queue limit is reached, the shard is overloaded, or the expected wait
+ *       exceeds 3.5 s, or 8 s for a sender that retries in order<td>{@code busy}<td>{@code
+ *       gateway_queue_full}
+ *   <tr><td>Not forwarded for 5 s. For a sender that retries in order, the shard must also have
+ *       answered nothing for 5 s.<td>{@code busy}<td>{@code gateway_queue_full}
  *   <tr><td>No reachable leader for 1 s, and no leader took the request<td>{@code
  *       unavailable}<td>{@code no_leader}
  *   <tr><td>No reachable leader for 1 s, and a leader may have taken it<td>{@code

@@ -28,6 +28,7 @@ public final class SessionTable {
   private @Nullable CredentialUsage[] usages = new CredentialUsage[1];
   // Unanswered requests, by slot and then by shard.
   private int[] requestCounts;
+  private boolean[] retriesInOrderBySlot = new boolean[1];
   private LongConsumer inputListener = _ -> {};
   private LongConsumer dismissalListener = _ -> {};
 
@@ -85,6 +86,7 @@ public final class SessionTable {
 
   /** Releases the slot of a closed session, now or in a later {@link #releaseIdleSlots}. */
   void removeSession(Session session) {
+    retriesInOrderBySlot[session.getSlot()] = false;
     // Only a timeout shows that the client may have vanished during a pause of the gateway.
     if (!session.hasTimedOut()) {
       reportInput(session);
@@ -107,6 +109,19 @@ public final class SessionTable {
   /** Returns false if no unanswered request belongs to a revoked credential. */
   public boolean mayHaveRevokedRequests() {
     return !revokedUsages.isEmpty();
+  }
+
+  /** Notes whether a request of the session in {@code slot} requires its predecessor. */
+  public void recordRetryMode(int slot, boolean requiresPredecessor) {
+    retriesInOrderBySlot[slot] |= requiresPredecessor;
+  }
+
+  /**
+   * Returns whether the session is open, and has required a predecessor. After a refusal, its
+   * client would send that request and all later ones again.
+   */
+  public boolean retriesInOrder(int slot) {
+    return retriesInOrderBySlot[slot];
   }
 
   int getRequestCount(int slot, int shard) {
@@ -154,6 +169,7 @@ public final class SessionTable {
     }
     sessions = Arrays.copyOf(sessions, capacity);
     usages = Arrays.copyOf(usages, capacity);
+    retriesInOrderBySlot = Arrays.copyOf(retriesInOrderBySlot, capacity);
     requestCounts = Arrays.copyOf(requestCounts, capacity * shardCount);
     buffers.setSlotCount(capacity);
   }
