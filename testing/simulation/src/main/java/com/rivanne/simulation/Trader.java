@@ -206,7 +206,11 @@ final class Trader {
     checkRule(
         !needsArchivedDay || (selectSource(key) != DaySource.CALLER && days.mayHaveArchivedDay(1)),
         "only a request that names no day is asked for it, and only after an archiving",
-        key);
+        request,
+        selectSource(key),
+        "first sent on day " + earliestDay,
+        history.getSubmissions(key),
+        history.getSubmissions(RequestDays.getOriginalKey(request)));
     checkRule(
         !needsArchivedDay
             || listIds(request)
