@@ -24,3 +24,4 @@
 - [A gateway that was cut off from the ledger delivered no nets and no error](nets-behind-a-partition.md)
 - [A gateway with an old copy of the credentials called a valid token invalid](valid-token-called-invalid.md)
 - [A gateway that reached a restarted leader late lost its clients' orders](late-gateway-cancels-orders.md)
+- [An earlier client silently missed a bust](bust-hidden-from-earlier-clients.md)

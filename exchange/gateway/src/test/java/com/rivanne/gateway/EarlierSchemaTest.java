@@ -1,5 +1,6 @@
 package com.rivanne.gateway;
 
+import com.rivanne.protocol.ReportTopic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.control.FirmValues;
@@ -25,12 +26,11 @@ class EarlierSchemaTest {
   private final GatewayFixture fixture = new GatewayFixture();
 
   @ParameterizedTest
-  @CsvSource({"1, INSTRUMENT_HALTED, 0, 1", "2, MARKET_CLOSED, 1, 2"})
+  @CsvSource({"1, INSTRUMENT_HALTED, 0", "2, MARKET_CLOSED, 1"})
   void shouldSendOnlyCodesThatTheClientKnows(
       int schemaVersion,
       Reason expectedReason,
-      int expectedAuctionFillCount,
-      int expectedReportCount) {
+      int expectedAuctionFillCount) {
     TestClient client = logOn(schemaVersion);
     client.subscribeFromNow(FirmSet.of(1));
     fixture.runEpochs(2);
@@ -40,15 +40,43 @@ class EarlierSchemaTest {
         .getFirst()
         .appendReport(1, ReportKind.FILL, ClientOrderId.of(1))
         .setAuctionFill(true);
-    fixture.shards.getFirst().appendReport(1, ReportKind.FILL, ClientOrderId.of(1)).setBust();
     fixture.shards.getFirst().refusal = Reason.MARKET_CLOSED;
     client.sendOrder(1, 0, 2);
     fixture.runEpochs(2);
 
     assertThat(client.getReasons()).containsExactly(expectedReason);
-    assertThat(client.getReportSequences(0))
-        .isEqualTo(List.of(1L, 2L).subList(0, expectedReportCount));
+    assertThat(client.getReportSequences(0)).containsExactly(1L);
     assertThat(client.auctionFillCount).isEqualTo(expectedAuctionFillCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true, 1, PROTOCOL_VIOLATION", "1, false, 1, PROTOCOL_VIOLATION", "2, true, 3,"})
+  void shouldEndTheSessionOfAClientThatCannotReadABust(
+      int schemaVersion, boolean isLive, int expectedReportCount, SessionError.Code expectedCode) {
+    TestClient client = logOn(schemaVersion);
+    TestClient otherFirm = logOn(1);
+    otherFirm.subscribeFromNow(FirmSet.of(2));
+    if (isLive) {
+      client.subscribeFromNow(FirmSet.of(1));
+    }
+    fixture.runEpochs(2);
+
+    var shard = fixture.shards.getFirst();
+    shard.appendReport(1, ReportKind.FILL, ClientOrderId.of(1));
+    shard.appendReport(1, ReportKind.FILL, ClientOrderId.of(1)).setBust();
+    shard.appendReport(1, ReportKind.FILL, ClientOrderId.of(1));
+    shard.appendReport(2, ReportKind.FILL, ClientOrderId.of(1));
+    fixture.runEpochs(2);
+    if (!isLive) {
+      client.sendSubscribe(FirmSet.of(1), ReportTopic.ALL_MASK, 0, 0, 0);
+      fixture.runEpochs(2);
+    }
+
+    assertThat(client.getReportSequences(0))
+        .isEqualTo(List.of(1L, 2L, 3L).subList(0, expectedReportCount));
+    assertThat(client.errorCode).isEqualTo(expectedCode);
+    assertThat(otherFirm.getReportSequences(0)).containsExactly(4L);
+    assertThat(otherFirm.errorCode).isNull();
   }
 
   @Test

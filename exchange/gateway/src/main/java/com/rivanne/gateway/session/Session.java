@@ -454,7 +454,7 @@ public final class Session {
       return;
     }
     if (hasEarlierSchema && report.isBust()) {
-      // Its kind is unknown to such a client, which sees the reversal only in its nets.
+      closeWithError(SessionError.Code.PROTOCOL_VIOLATION, EarlierSchemas.BUST_ERROR_MESSAGE);
       return;
     }
     messageCount++;
