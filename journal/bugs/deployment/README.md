@@ -24,3 +24,4 @@
 - [A topology command from an outdated directory removed a node](unpublished-revisions.md)
 - [`up NODE` timed out for a shard's only replica](up-of-a-sole-replica.md)
 - [`up NODE` on another machine started a second process and reported success](up-on-another-machine.md)
+- [Each rack of an earlier cluster counted as a zone](zone-labels-with-a-rack.md)

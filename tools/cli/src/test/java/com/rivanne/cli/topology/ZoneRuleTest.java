@@ -1,5 +1,7 @@
 package com.rivanne.cli.topology;
 
+import java.util.regex.Pattern;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +176,26 @@ class ZoneRuleTest {
         .singleElement()
         .asString()
         .startsWith("shard 4 would have no majority without zone 'zone-1' (");
+  }
+
+  @Test
+  void shouldReadTheZoneAndRackOfAnEarlierReleasesLabel() throws IOException {
+    var directory = new ClusterDirectory(root);
+    ClusterFileWriter.writeDeployment(directory, deployment);
+    // Every node has its own rack, and all are in one zone.
+    String text =
+        Pattern.compile("zone = \"zone-\\d\"")
+            .matcher(Files.readString(directory.getConfigFile()))
+            .replaceAll(match -> "zone = \"east/r" + match.start() + "\"");
+    Files.writeString(directory.getConfigFile(), text);
+
+    Deployment stored = ClusterFileReader.readDeployment(directory);
+
+    assertThat(stored.listZones()).containsExactly("east");
+    assertThat(ZoneRule.toleratesZoneLoss(stored, stored.config().getReplicaNodeIds(0))).isFalse();
+    NodeAddresses first = stored.addresses().getFirst();
+    assertThat(parseLabels("--zone", "east/r7").applyTo(first, stored))
+        .isEqualTo(first.withLabels("east", "r7"));
   }
 
   @Test
