@@ -26,3 +26,4 @@
 - [An exposure that had reached 2^60 units stayed there](saturated-exposure.md)
 - [Individual limits of many firms exceeded a frame](limits-exceed-a-frame.md)
 - [An auction above its reference price exceeded value and credit limits](limits-at-the-auction-price.md)
+- [Large orders waited for a count although half of the limit was free](grant-surplus-lowered-the-caps.md)

@@ -45,7 +45,4 @@ So a firm whose orders are near 1/128 of its limit now often waits. Speed was no
 By calculation, the records take 256 MiB on such a node, and the budget counts them again for a backup.
 The first choice of a lower cap ignored the error of the inexact sums for a hard limit, because the caps cover that error. An order for exactly the remaining credit then took a fourth count.
 
-**Open.** A count needs every shard and the ledger. While one is down, a firm that has used its cap is `busy` on the healthy shards too, and the default cap is now an eighth of what it was. Without the ledger, no hard limit can avoid that.
-Without one shard, the ledger could go on with that shard's last report, grants and caps held back. That was designed and not built: each return would restart the counter with full reports, which under overload could repeat without end, and
-with a safe delay it would help only between the first second of an outage and the tenth, when the epoch window refuses all orders.
-`CreditBoundTest.shouldRenewTheCapsOfHealthyShardsWhileAnotherShardIsDown` is expected to fail.
+**Later.** [Counts go on without a shard that is down](../settlement/credit-counts-need-every-shard.md), and [fewer orders wait](grant-surplus-lowered-the-caps.md).

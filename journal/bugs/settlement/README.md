@@ -9,3 +9,4 @@
 - [Settlement counted the configured replicas, not the voters](settlement-quorum-of-voters.md)
 - [A report that was lost before a day close stopped all credit counts](credit-counts-stop.md)
 - [The fill buffers of past sweeps made empty books refuse orders](fill-buffers-kept-their-peak.md)
+- [One shard's outage stopped the credit of all](credit-counts-need-every-shard.md)

@@ -1,6 +1,5 @@
 package com.rivanne.gateway;
 
-import com.rivanne.protocol.ReportTopic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.control.FirmValues;
@@ -12,6 +11,7 @@ import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReportKind;
+import com.rivanne.protocol.ReportTopic;
 import com.rivanne.protocol.wire.Logon;
 import com.rivanne.protocol.wire.MessageEncoder;
 import com.rivanne.protocol.wire.SessionError;
@@ -28,9 +28,7 @@ class EarlierSchemaTest {
   @ParameterizedTest
   @CsvSource({"1, INSTRUMENT_HALTED, 0", "2, MARKET_CLOSED, 1"})
   void shouldSendOnlyCodesThatTheClientKnows(
-      int schemaVersion,
-      Reason expectedReason,
-      int expectedAuctionFillCount) {
+      int schemaVersion, Reason expectedReason, int expectedAuctionFillCount) {
     TestClient client = logOn(schemaVersion);
     client.subscribeFromNow(FirmSet.of(1));
     fixture.runEpochs(2);

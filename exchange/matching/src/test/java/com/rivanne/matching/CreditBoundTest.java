@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With the default cap no order passes a limit, and no order that fits is rejected. */
 class CreditBoundTest {
@@ -57,6 +56,19 @@ class CreditBoundTest {
 
     assertThat(venue.sumExposure(1).gross()).isEqualTo(LIMIT);
     assertThat(decidedCounts).containsOnly(ordersPerShard);
+  }
+
+  @Test
+  void shouldLeaveTheOtherShardsTheirCapsAfterSeveralGrants() {
+    long cap = LIMIT / 2 / SHARD_COUNT;
+    venue.setGrossLimit(LIMIT, DEFAULT_CAP);
+    for (int shard = 0; shard < 4; shard++) {
+      assertThat(venue.submitUntilFinal(shard, createBuy("a", cap + 1, 1))).isEqualTo(NONE);
+      venue.runCounts(2);
+    }
+
+    assertThat(venue.submitRequest(4, createBuy("a", cap, 1))).isEqualTo(NONE);
+    assertThat(venue.submitRequest(3, createBuy("b", cap + 1000, 1))).isEqualTo(NONE);
   }
 
   @Test
@@ -205,21 +217,57 @@ class CreditBoundTest {
   }
 
   @Test
-  @ExpectedToFail("A count needs every shard; see journal/bugs/matching/credit-limit-exceeded.md")
   void shouldRenewTheCapsOfHealthyShardsWhileAnotherShardIsDown() {
     venue.setGrossLimit(LIMIT, DEFAULT_CAP);
-    OrderRequest order = createBuy("a", LIMIT / 10, 1);
+    venue.setShardDown(SHARD_COUNT - 1, true);
+    venue.runCounts(2);
 
-    for (int count = 0; count < 20; count++) {
-      venue.submitRequest(0, order);
-      venue.advanceCount();
-      for (int shard = 0; shard < SHARD_COUNT - 1; shard++) {
-        venue.applyCount(shard, venue.getCounter().getCount());
-        venue.deliverReport(shard);
-      }
+    for (int index = 0; index < 8; index++) {
+      assertThat(venue.submitUntilFinal(index % 3, createBuy("a" + index, LIMIT / 10, 1)))
+          .isEqualTo(NONE);
+      venue.runCounts(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldHoldBackTheCapOfASkippedShardUntilItHasCaughtUp(boolean hasAppliedOpenCount) {
+    long cap = LIMIT / 2 / SHARD_COUNT;
+    venue.setGrossLimit(LIMIT, DEFAULT_CAP);
+    venue.setShardDown(1, true);
+    venue.runCounts(3);
+    if (hasAppliedOpenCount) {
+      venue.applyOpenCount(1);
+    }
+    for (int index = 0; index < 100; index++) {
+      assertThat(venue.submitUntilFinal(0, createBuy("a" + index, 1000, 1)))
+          .isNotEqualTo(CREDIT_LIMIT);
+    }
+    long usedCredit = venue.sumExposure(1).gross();
+    assertThat(usedCredit).isBetween(LIMIT - cap - 1000, LIMIT - cap);
+    CreditCounter counter = venue.getCounter();
+
+    venue.setShardDown(1, false);
+    venue.runCounts(4);
+
+    assertThat(venue.getCounter()).isSameAs(counter);
+    assertThat(venue.submitUntilFinal(2, createBuy("rest", LIMIT - usedCredit, 1))).isEqualTo(NONE);
+    assertThat(venue.submitUntilFinal(1, createBuy("b", 1, 1))).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
+  void shouldRejectAnOrderBeyondTheLimitWhileOneShardAnswersEveryCountLate() {
+    venue.setGrossLimit(LIMIT, DEFAULT_CAP);
+    venue.submitUntilFinal(0, createBuy("large", 95_000, 1));
+    Reason reason = CREDIT_PENDING;
+
+    for (int cut = 1; cut < 60 && reason == CREDIT_PENDING; cut++) {
+      venue.setShardDown(2, cut % 6 != 0);
+      venue.runCounts(1);
+      reason = venue.submitRequest(1, createBuy("a", 6000, 1));
     }
 
-    assertThat(venue.submitRequest(0, order)).isEqualTo(NONE);
+    assertThat(reason).isEqualTo(CREDIT_LIMIT);
   }
 
   @Test

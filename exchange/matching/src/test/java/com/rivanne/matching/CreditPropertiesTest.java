@@ -82,6 +82,38 @@ class CreditPropertiesTest {
     assertThat(reasons).contains(Reason.NONE, Reason.CREDIT_LIMIT);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void shouldStayWithinTheLimitWhileTheCountsSkipShardsThatStillTrade(long seed) {
+    random = new Random(seed);
+    for (int round = 0; round < 30; round++) {
+      venue.setLimits(FirmSet.of(1), maxGross, 0, 0);
+      for (int step = 0; step < 150; step++) {
+        int shard = random.nextInt(SHARD_COUNT);
+        int action = random.nextInt(100);
+        if (action < 30) {
+          venue.runCounts(1);
+        } else if (action < 34) {
+          venue.setShardDown(shard, random.nextBoolean());
+        } else if (action < 36) {
+          // Its report is lost if it is down.
+          venue.applyOpenCount(shard);
+        } else {
+          long quantity = 1 + random.nextLong(maxGross >> random.nextInt(2, 8));
+          reasons.add(
+              venue.submitRequest(shard, Requests.createBuy(round + "-" + step, quantity, 1)));
+          assertThat(venue.sumExposure(1).gross()).isLessThanOrEqualTo(maxGross);
+        }
+      }
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        venue.setShardDown(shard, false);
+        venue.submitRequest(shard, Requests.createMassCancel("all" + round));
+      }
+      venue.runCounts(25);
+    }
+    assertThat(reasons).contains(Reason.NONE, Reason.CREDIT_PENDING, Reason.CREDIT_LIMIT);
+  }
+
   private void runFaultyCounts(long cap, int quantityFactor) {
     venue.setLimits(FirmSet.of(1), maxGross, maxNet, cap);
     List<CreditCount> counts = new ArrayList<>();
@@ -96,7 +128,7 @@ class CreditPropertiesTest {
         venue.advanceCount();
         counts.add(venue.getCounter().getCount());
       } else if (action < 300) {
-        venue.applyCount(shard, venue.getCounter().getCount());
+        venue.applyOpenCount(shard);
       } else if (action < 500) {
         venue.deliverReport(shard);
       } else if (action < 503 && !counts.isEmpty()) {

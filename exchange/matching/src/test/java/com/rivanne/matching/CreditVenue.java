@@ -10,12 +10,14 @@ import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import com.rivanne.settlement.CreditCounter;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 
 /** Several shards and the ledger's counter, between which a test passes the counts. */
 final class CreditVenue {
   private final List<TestShard> shards;
+  private final BitSet downShards = new BitSet();
   private CreditCounter counter;
   private long timeUs;
   private long countDurationMs = 100;
@@ -85,10 +87,17 @@ final class CreditVenue {
       advanceTimeMs(countDurationMs);
       advanceCount();
       for (int shard = 0; shard < shards.size(); shard++) {
-        applyCount(shard, counter.getCount());
-        deliverReport(shard);
+        if (!downShards.get(shard)) {
+          applyOpenCount(shard);
+          deliverReport(shard);
+        }
       }
     }
+  }
+
+  /** Makes {@link #runCounts} leave out {@code shard}, or include it again. */
+  void setShardDown(int shard, boolean isDown) {
+    downShards.set(shard, isDown);
   }
 
   void setCountDurationMs(long durationMs) {
@@ -117,13 +126,17 @@ final class CreditVenue {
   void advanceCount() {
     if (counter.isBroken()) {
       replaceLeader();
-    } else if (counter.hasAllReports()) {
+    } else if (counter.checkCountDue()) {
       counter.startNextCount(exactFirms);
     }
   }
 
   void replaceLeader() {
     counter = new CreditCounter(shards.size(), counter.getCount().id() + 1);
+  }
+
+  void applyOpenCount(int shard) {
+    applyCount(shard, counter.getOpenCounts().countsByShard().get(shard));
   }
 
   void applyCount(int shard, CreditCount count) {

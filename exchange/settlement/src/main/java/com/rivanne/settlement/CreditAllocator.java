@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +26,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every shard logs each change of a firm's caps, so they change in large steps: to half of what
  * the remaining credit would permit, once they no longer fit or once that doubles them.
+ *
+ * <p>A shard is <i>stale</i> if it has not answered the latest count. It may still hold any cap
+ * that has been replaced since all shards last answered, so that much is held back for it.
  */
 final class CreditAllocator {
   // Together, these keep a count within a frame and a log entry.
   private static final int MAX_CAP_CHANGES = 32_768;
   private static final int MAX_ANSWERED_ROWS = 32_768;
+  // A surplus is at least the free credit over this.
+  private static final int MIN_SURPLUS_DIVISOR = 8;
 
   private final Sums sums;
   private final Int2ObjectHashMap<long[]> publishedCaps = new Int2ObjectHashMap<>();
+  // The highest caps that each firm has had since all shards last answered, if they have changed.
+  private Int2ObjectHashMap<long[]> replacedCaps = new Int2ObjectHashMap<>();
+  private int staleShardCount;
   // The firms whose caps may have to change.
   private final BitSet outdatedFirms = new BitSet();
   // For the count that is being built: all grants, and the requests that wait for credit to be
@@ -74,21 +83,39 @@ final class CreditAllocator {
     publishedCaps.keySet().forEach(outdatedFirms::set);
   }
 
+  /** Returns whether one count can still give a stale shard all the caps that it has missed. */
+  boolean canSkipShards() {
+    return replacedCaps.size() <= MAX_CAP_CHANGES;
+  }
+
   /**
-   * Answers the {@code reports} of all shards.
+   * Answers the latest {@code reports} of all shards.
    *
+   * @param openReceipts by shard, those to which there is no answer yet. Such a shard gets nothing.
    * @param changedFirms the firms whose sums or limits may differ from those of the last call
    * @param readFirms the firms whose exact exposures the caller needs of this count
    */
   CreditCount createCount(
-      long id, List<ExposureReport> reports, BitSet changedFirms, FirmSet readFirms) {
+      long id,
+      List<ExposureReport> reports,
+      Map<Integer, Receipt> openReceipts,
+      BitSet changedFirms,
+      FirmSet readFirms) {
+    staleShardCount = (int) reports.stream().filter(report -> report.countId() != id - 1).count();
+    replacedCaps.keySet().forEach(outdatedFirms::set);
+    if (staleShardCount == 0 && !replacedCaps.isEmpty()) {
+      replacedCaps = new Int2ObjectHashMap<>();
+    }
     // Two ledger leaders can each collect first reports, in another order on each shard. Only one
     // of them can get two counts in a row from every shard, so only then is credit given out.
     boolean isEstablished = !reports.getFirst().full();
-    List<List<ReservationRow>> rowsByShard =
-        reports.stream().map(report -> ReservationRow.decodeRows(report.requests())).toList();
-    rowsByShard.forEach(
-        rows -> rows.forEach(held -> addValue(grantedValues, held, held.grantedValue())));
+    List<List<ReservationRow>> rowsByShard = new ArrayList<>();
+    for (int shard = 0; shard < reports.size(); shard++) {
+      List<ReservationRow> rows = ReservationRow.decodeRows(reports.get(shard).requests());
+      addHeldGrants(rows);
+      rowsByShard.add(openReceipts.containsKey(shard) ? List.of() : rows);
+    }
+    openReceipts.values().forEach(open -> addHeldGrants(ReservationRow.decodeRows(open.grants())));
     long requestingCount = rowsByShard.stream().filter(rows -> !rows.isEmpty()).count();
     int maxRowCount = isEstablished ? (int) (MAX_ANSWERED_ROWS / Math.max(1, requestingCount)) : 0;
     BitSet nextExactFirms = new BitSet();
@@ -103,9 +130,22 @@ final class CreditAllocator {
     readFirms.streamFirms().forEach(nextExactFirms::set);
     outdatedFirms.or(changedFirms);
     markReservedFirms();
+    BitSet publishedFirms = new BitSet();
+    boolean complete = updateCaps(publishedFirms);
+    if (staleShardCount > openReceipts.size()) {
+      // A stale shard has answered, and gets the caps that it has missed.
+      replacedCaps.keySet().forEach(publishedFirms::set);
+    }
     ExposureRows caps = new ExposureRows();
     IntStream.Builder withdrawnFirms = IntStream.builder();
-    boolean complete = publishCaps(caps, withdrawnFirms);
+    for (int firm : publishedFirms.stream().toArray()) {
+      long[] firmCaps = publishedCaps.get(firm);
+      if (firmCaps == null) {
+        withdrawnFirms.add(firm);
+      } else {
+        caps.addRow(firm, firmCaps);
+      }
+    }
     // The next count must notice a reservation that has ended.
     markReservedFirms();
     grantedValues.clear();
@@ -136,7 +176,7 @@ final class CreditAllocator {
         answer.grantedRequests().add(request);
       } else if (request.needsTotals()) {
         nextExactFirms.set(request.firm());
-        if (hasTurn && isExact(request.firm())) {
+        if (staleShardCount == 0 && hasTurn && isExact(request.firm())) {
           answer.totalFirms().set(request.firm());
         }
         if (mayFit(request)) {
@@ -155,10 +195,10 @@ final class CreditAllocator {
     List<ReservationRow> grants = new ArrayList<>();
     for (ReservationRow request : answer.grantedRequests()) {
       int firm = request.firm();
-      long surplus =
-          hasDefaultCaps(firm) && !waitingFirms.get(firm) ? findFreeCredit(request) / 2 : 0;
+      long surplus = hasDefaultCaps(firm) && !waitingFirms.get(firm) ? selectSurplus(request) : 0;
       addValue(grantedValues, request, surplus);
-      grants.add(new ReservationRow(firm, request.side(), 0, request.requestedValue() + surplus));
+      grants.add(
+          new ReservationRow(firm, request.side(), 0, request.requestedValue() + surplus, 0));
     }
     ExposureRows totals = new ExposureRows();
     for (int firm : answer.totalFirms().stream().toArray()) {
@@ -166,6 +206,12 @@ final class CreditAllocator {
       totals.addRow(firm, row);
     }
     return new Receipt(report.digest(), ReservationRow.encodeRows(grants), totals.takeRows());
+  }
+
+  /** A large surplus lowers every shard's cap, so only a shard that has used as much gets one. */
+  private long selectSurplus(ReservationRow request) {
+    long freeCredit = Math.max(0, findFreeCredit(request));
+    return Math.clamp(request.usedValue(), freeCredit / MIN_SURPLUS_DIVISOR, freeCredit / 2);
   }
 
   /** Returns what can be granted to the side of {@code request} beside the caps in force. */
@@ -197,7 +243,7 @@ final class CreditAllocator {
   }
 
   /** Returns false if a cap that must fall has to wait for a later count. */
-  private boolean publishCaps(ExposureRows caps, IntStream.Builder withdrawnFirms) {
+  private boolean updateCaps(BitSet publishedFirms) {
     int changeCount = 0;
     boolean complete = true;
     for (int firm = outdatedFirms.nextSetBit(0);
@@ -226,15 +272,25 @@ final class CreditAllocator {
         continue;
       }
       outdatedFirms.clear(firm);
-      if (changes && isConfigured) {
-        publishedCaps.remove(firm);
-        withdrawnFirms.add(firm);
-      } else if (changes) {
-        publishedCaps.put(firm, row.clone());
-        caps.addRow(firm, row);
+      if (changes) {
+        publishedFirms.set(firm);
+        recordReplacedCaps(
+            firm, isConfigured ? publishedCaps.remove(firm) : publishedCaps.put(firm, row.clone()));
       }
     }
     return complete;
+  }
+
+  /** {@code caps} is null for the configured ones. */
+  private void recordReplacedCaps(int firm, long @Nullable [] caps) {
+    long[] highestCaps = replacedCaps.computeIfAbsent(firm, _ -> new long[EXPOSURE_COUNT]);
+    Arrays.setAll(
+        highestCaps,
+        exposure -> caps == null ? SATURATED : Math.max(highestCaps[exposure], caps[exposure]));
+  }
+
+  private void addHeldGrants(List<ReservationRow> rows) {
+    rows.forEach(held -> addValue(grantedValues, held, held.grantedValue()));
   }
 
   private static long selectCap(Terms terms, long credit, boolean exact) {
@@ -252,7 +308,13 @@ final class CreditAllocator {
   }
 
   private long getRemainingCredit(int firm, int exposure, Terms terms) {
-    return terms.limit() - sums.getSum(firm, exposure) - getValue(grantedValues, firm, exposure);
+    // The bound of a raised cap allows for the configured cap on every shard.
+    long staleCap =
+        terms.capCount() == 1 ? 0 : Math.min(terms.cap(), getValue(replacedCaps, firm, exposure));
+    return terms.limit()
+        - sums.getSum(firm, exposure)
+        - getValue(grantedValues, firm, exposure)
+        - staleShardCount * staleCap;
   }
 
   private long getCap(int firm, int exposure, Terms terms) {

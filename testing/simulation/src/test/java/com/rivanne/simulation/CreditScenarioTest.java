@@ -21,9 +21,12 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.Side;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +61,33 @@ class CreditScenarioTest {
 
     assertThat(List.of(submitOrder(client, "a"), submitOrder(client, "b")))
         .containsExactly(Reason.NONE, Reason.RATE_LIMITED);
+  }
+
+  @Test
+  void shouldGrantCreditWhileAnotherShardIsDownAndRejectAfterItsReturn() {
+    long limit = 4 * Prices.UNITS_PER_WHOLE;
+    scenario.awaitResult(
+        venue.setCreditLimits(new SetCreditLimits(FirmSet.of(firm), limit, 0, 0, shardCount)));
+    RivanneClient client = scenario.connectClient(ClientOptions.DEFAULT);
+    List<SimulatedNode> others =
+        scenario.getMembers(1).stream()
+            .filter(node -> !scenario.getMembers(0).contains(node))
+            .collect(Collectors.toCollection(ArrayList::new));
+    others.add(
+        scenario.getMembers(1).stream()
+            .filter(node -> !others.contains(node))
+            .findFirst()
+            .orElseThrow());
+    scenario.runFor(Duration.ofSeconds(1));
+    others.forEach(SimulatedNode::killProcess);
+
+    assertThat(List.of(submitOrder(client, "a"), submitOrder(client, "b")))
+        .containsOnly(Reason.NONE);
+
+    others.forEach(SimulatedNode::restartProcess);
+    scenario.waitUntilUp();
+    assertThat(Stream.of("c", "d", "e").map(id -> submitOrder(client, id)))
+        .containsExactly(Reason.NONE, Reason.NONE, Reason.CREDIT_LIMIT);
   }
 
   @Test

@@ -12,7 +12,9 @@ import com.rivanne.protocol.TradingState;
  * violation.
  */
 public final class EarlierSchemas {
-  /** Ends a session at a bust, without whose report the client's fills would differ from its nets. */
+  /**
+   * Ends a session at a bust, without whose report the client's fills would differ from its nets.
+   */
   public static final String BUST_ERROR_MESSAGE =
       "a fill was busted, which this client's schema cannot report; upgrade the client, and resume from its cursor";
 

@@ -5,7 +5,6 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.FirmSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the shards the result of their previous {@link ExposureReport}s, and asks each for its
@@ -43,10 +42,6 @@ public record CreditCount(
     return new CreditCount(id, List.of(), false, new byte[0], FirmSet.EMPTY, FirmSet.EMPTY);
   }
 
-  public static @Nullable CreditCount readNullable(ByteReader reader) {
-    return reader.readBoolean() ? readFrom(reader) : null;
-  }
-
   public static CreditCount readFrom(ByteReader reader) {
     return new CreditCount(
         reader.readVarLong(),
@@ -57,13 +52,6 @@ public record CreditCount(
         reader.readByteArray(),
         FirmSet.readFrom(reader),
         FirmSet.readFrom(reader));
-  }
-
-  public static void writeNullable(ByteWriter writer, @Nullable CreditCount count) {
-    writer.writeBoolean(count != null);
-    if (count != null) {
-      count.writeTo(writer);
-    }
   }
 
   public void writeTo(ByteWriter writer) {

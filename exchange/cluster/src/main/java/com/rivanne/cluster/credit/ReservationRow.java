@@ -11,8 +11,10 @@ import java.util.List;
  *
  * @param requestedValue what a refused order would add, or 0
  * @param grantedValue what the ledger has granted, and no order has used
+ * @param usedValue what orders have taken from the earlier grants
  */
-public record ReservationRow(int firm, int side, long requestedValue, long grantedValue) {
+public record ReservationRow(
+    int firm, int side, long requestedValue, long grantedValue, long usedValue) {
   public static byte[] encodeRows(List<ReservationRow> rows) {
     ByteWriter writer = new ByteWriter();
     int previousFirm = 0;
@@ -20,6 +22,7 @@ public record ReservationRow(int firm, int side, long requestedValue, long grant
       writer.writeVarInt(2 * (row.firm - previousFirm) + row.side);
       writer.writeVarLong(row.requestedValue);
       writer.writeVarLong(row.grantedValue);
+      writer.writeVarLong(row.usedValue);
       previousFirm = row.firm;
     }
     return writer.toByteArray();
@@ -31,7 +34,9 @@ public record ReservationRow(int firm, int side, long requestedValue, long grant
     for (int firm = 0; reader.hasRemaining(); ) {
       int key = reader.readVarInt();
       firm += key / 2;
-      rows.add(new ReservationRow(firm, key % 2, reader.readVarLong(), reader.readVarLong()));
+      rows.add(
+          new ReservationRow(
+              firm, key % 2, reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
     }
     return rows;
   }

@@ -5,6 +5,7 @@ import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
 import com.rivanne.cluster.credit.ReservationRow;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.FirmExposure;
 import java.util.Arrays;
 
 /**
@@ -13,7 +14,7 @@ import java.util.Arrays;
  * the order is rejected. Any order of the side may use a grant. Not thread-safe.
  */
 final class Reservation {
-  /** A reservation ends this many counts after its latest refusal or grant. */
+  /** A reservation ends this many counts after its latest refusal, grant or use. */
   static final int LIFETIME_COUNTS = 20;
 
   // The count that follows a report starts after that report.
@@ -29,6 +30,8 @@ final class Reservation {
   private long owedValue;
   // What orders have taken from grants since the latest report.
   private long usedValue;
+  // What orders have taken from all its grants.
+  private long totalUsedValue;
   private int remainingCounts;
   // Whether the latest count has set otherShards.
   private boolean hasTotals;
@@ -45,6 +48,7 @@ final class Reservation {
     reservation.grantedValue = reader.readVarLong();
     reservation.owedValue = reader.readVarLong();
     reservation.usedValue = reader.readVarLong();
+    reservation.totalUsedValue = reader.readVarLong();
     reservation.remainingCounts = reader.readVarInt();
     reservation.hasTotals = reader.readBoolean();
     reservation.totalsFollowRefusal = reader.readBoolean();
@@ -60,6 +64,7 @@ final class Reservation {
     writer.writeVarLong(grantedValue);
     writer.writeVarLong(owedValue);
     writer.writeVarLong(usedValue);
+    writer.writeVarLong(totalUsedValue);
     writer.writeVarInt(remainingCounts);
     writer.writeBoolean(hasTotals);
     writer.writeBoolean(totalsFollowRefusal);
@@ -137,6 +142,7 @@ final class Reservation {
   void onOrderAccepted(long orderKey, long value) {
     grantedValue -= value;
     usedValue += value;
+    totalUsedValue = Math.min(FirmExposure.SATURATED, totalUsedValue + value);
     owedValue = Math.min(owedValue, grantedValue);
     if (isOwner(orderKey)) {
       requestedValue = 0;
@@ -144,6 +150,8 @@ final class Reservation {
     }
     if (requestedValue == 0 && grantedValue == 0 && (value > 0 || isOwner(orderKey))) {
       remainingCounts = 0;
+    } else if (value > 0 && owedValue == 0) {
+      remainingCounts = LIFETIME_COUNTS;
     }
   }
 
@@ -165,6 +173,10 @@ final class Reservation {
 
   /** Releases the part of the grant that no order has asked for. */
   void releaseSurplus() {
+    // An empty reservation would ask for totals, which stops every shard's surplus.
+    if (grantedValue > 0 && owedValue == 0) {
+      remainingCounts = 0;
+    }
     grantedValue = owedValue;
   }
 
@@ -182,6 +194,6 @@ final class Reservation {
   ReservationRow createRow(int firm, int side) {
     usedValue = 0;
     reportCount = Math.min(REPORTS_UNTIL_LATER_COUNT, reportCount + 1);
-    return new ReservationRow(firm, side, requestedValue, grantedValue);
+    return new ReservationRow(firm, side, requestedValue, grantedValue, totalUsedValue);
   }
 }

@@ -1,8 +1,8 @@
 package com.rivanne.node.ledger;
 
 import com.rivanne.cluster.ClusterConfig;
-import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.ExposureReport;
+import com.rivanne.cluster.credit.OpenCounts;
 import com.rivanne.cluster.ledger.CreditRequest;
 import com.rivanne.cluster.ledger.CreditResponse;
 import com.rivanne.cluster.ledger.LedgerMessage;
@@ -47,8 +47,8 @@ final class CreditCollector {
     countId = Math.max(countId, term << Integer.SIZE);
   }
 
-  @Nullable CreditCount getCount() {
-    return counter == null ? null : counter.getCount();
+  @Nullable OpenCounts getOpenCounts() {
+    return counter == null ? null : counter.getOpenCounts();
   }
 
   /** Call before each cut. */
@@ -57,12 +57,15 @@ final class CreditCollector {
       counter = null;
     } else if (counter == null || counter.isBroken()) {
       counter = new CreditCounter(links.getShardCount(), ++countId);
-    } else if (counter.hasAllReports()) {
-      counter.startNextCount(listReadFirms(counter));
-      countId = counter.getCount().id();
     } else {
       repeatCount++;
-      counter.listMissingShards().forEach(this::requestReport);
+      for (int shard : counter.listSilentShards()) {
+        requestReport(shard, counter.getOpenCounts().countsByShard().get(shard).id());
+      }
+      if (counter.checkCountDue()) {
+        counter.startNextCount(listReadFirms(counter));
+        countId = counter.getCount().id();
+      }
     }
     answerDueReads();
   }
@@ -103,12 +106,12 @@ final class CreditCollector {
   }
 
   /** Asks the replicas in turn, because the shard's leader may not reach this node. */
-  private void requestReport(int shard) {
+  private void requestReport(int shard, long openCountId) {
     List<SettlementLink> sources = listSources(shard);
     if (!sources.isEmpty()) {
       sources
           .get(Math.floorMod(repeatCount, sources.size()))
-          .sendMessage(new ExposureRequest(shard, countId));
+          .sendMessage(new ExposureRequest(shard, openCountId));
     }
   }
 

@@ -182,7 +182,7 @@ final class LedgerLeader implements SettlementLink.Listener {
             ledger.getCalendar().schedule(),
             term,
             scheduleRunner.getVenueState(),
-            credit.getCount()));
+            credit.getOpenCounts()));
   }
 
   /**

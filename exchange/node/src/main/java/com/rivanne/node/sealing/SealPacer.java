@@ -2,6 +2,7 @@ package com.rivanne.node.sealing;
 
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.ExposureReport;
+import com.rivanne.cluster.credit.OpenCounts;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
@@ -9,7 +10,6 @@ import com.rivanne.replication.Replica;
 import com.rivanne.settlement.DivergenceException;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.EventLoop;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one shard's leader proposes a seal, and through which epoch, and passes on the
@@ -58,7 +58,10 @@ final class SealPacer {
     // A closure must precede the seal, which can end auctions and start instrument changes.
     proposeVenueStateIfDue(cut.venue());
     proposeSealIfDue(cut.settledEpoch(), cut.schedule());
-    proposeCountIfDue(cut.creditCount());
+    OpenCounts counts = cut.creditCounts();
+    if (counts != null) {
+      proposeCountIfDue(counts.countsByShard().get(shard.getReplica().getGroupId()));
+    }
   }
 
   /** Takes the pace from a cut that arrived at {@code receiptTimeNs}. */
@@ -115,14 +118,14 @@ final class SealPacer {
   }
 
   /**
-   * Every cut repeats the count until the ledger has all reports. A repeat or an earlier count is
-   * probably stale. But if it keeps coming and the shard has no report for it, as after the close
-   * of a day, the ledger still waits for one.
+   * Every cut repeats the count until the ledger has the shard's report. A repeat or an earlier
+   * count is probably stale. But if it keeps coming and the shard has no report for it, as after
+   * the close of a day, the ledger still waits for one.
    */
-  private void proposeCountIfDue(@Nullable CreditCount count) {
+  private void proposeCountIfDue(CreditCount count) {
     Replica replica = shard.getReplica();
     ExposureReport report = shard.getExposureReport();
-    if (count == null || !replica.isLeader()) {
+    if (!replica.isLeader()) {
       return;
     }
     boolean isNew =

@@ -1,8 +1,8 @@
 package com.rivanne.node.sealing;
 
 import com.rivanne.cluster.ServiceId;
-import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.credit.ExposureReport;
+import com.rivanne.cluster.credit.OpenCounts;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.codec.ByteReader;
@@ -49,7 +49,7 @@ public sealed interface SettlementMessage {
               DaySchedule.readFrom(frame),
               frame.readVarLong(),
               VenueState.readFrom(frame),
-              CreditCount.readNullable(frame));
+              OpenCounts.readNullable(frame));
       case LoopStatus.TYPE -> new LoopStatus(ListCodec.readList(frame, ShardStatus::readFrom));
       case CutRefusal.TYPE -> new CutRefusal(frame.readVarLong());
       case Probe.TYPE -> new Probe();
@@ -82,7 +82,7 @@ public sealed interface SettlementMessage {
    * @param schedule the ledger's as of {@code settledEpoch}; the two always travel together
    * @param ledgerTerm the sender's Raft term
    * @param venue with the trading schedule's latest committed step
-   * @param creditCount the count whose reports the sender collects, or null
+   * @param creditCounts the counts whose reports the sender collects, or null
    */
   record Cut(
       long throughEpoch,
@@ -91,7 +91,7 @@ public sealed interface SettlementMessage {
       DaySchedule schedule,
       long ledgerTerm,
       VenueState venue,
-      @Nullable CreditCount creditCount)
+      @Nullable OpenCounts creditCounts)
       implements SettlementMessage {
     private static final int TYPE = 1;
 
@@ -104,7 +104,7 @@ public sealed interface SettlementMessage {
       schedule.writeTo(writer);
       writer.writeVarLong(ledgerTerm);
       venue.writeTo(writer);
-      CreditCount.writeNullable(writer, creditCount);
+      OpenCounts.writeNullable(writer, creditCounts);
     }
   }
 

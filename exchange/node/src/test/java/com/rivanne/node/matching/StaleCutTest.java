@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credit.CreditCount;
+import com.rivanne.cluster.credit.OpenCounts;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.node.sealing.SealableShard;
@@ -70,8 +71,8 @@ class StaleCutTest {
 
   @Test
   void shouldProposeACountAgainWhileTheLedgerRepeatsItAndTheShardHasNoReport() {
-    CreditCount count = CreditCount.createFirst(9);
-    Cut cut = new Cut(6, 4, false, DaySchedule.NONE, 1_000_001, VenueState.INITIAL, count);
+    var counts = new OpenCounts(List.of(CreditCount.createFirst(9)));
+    Cut cut = new Cut(6, 4, false, DaySchedule.NONE, 1_000_001, VenueState.INITIAL, counts);
 
     for (int repeat = 0; repeat < 15; repeat++) {
       sendOnNewConnection(cut);
