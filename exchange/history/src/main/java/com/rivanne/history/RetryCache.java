@@ -24,7 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>It holds all requests of each complete block that two searches have read in close succession.
  * In a storm, it loads the whole range of blocks in which the last 16 searches ended, if four
  * searches wait for each block. An event loop's shards share its 4M entries, which are dropped
- * within 20 s, and sooner if they exceed their share of {@link #setMaxBytes}. For 20 s after
+ * within 20 s, and sooner if they exceed what the ID caches leave of {@link #setMaxBytes}. An entry
+ * takes about 36 bytes with a numeric ID. For 20 s after
  * frequent retries, a leader also <em>retains</em> the requests of the last 500 ms with their
  * results, up to 196,608.
  */
@@ -39,10 +40,15 @@ public final class RetryCache {
   // has grown by more blocks. Other retries would not repay the decoding of a whole block.
   private static final int MAX_BLOCKS_BETWEEN_MISSES = 1;
   private static final long ENDED_ID_BYTES_PER_CACHED_REQUEST = 24;
-  // Of the bytes for all caches, each generation and the unused IDs get one share, and the ended
-  // IDs
-  // two.
+  // Of the bytes for all caches, the unused IDs can claim one share, the ended IDs two, and this
+  // cache two.
   private static final int SHARE_COUNT = 5;
+  // This cache borrows what the others leave of these. They can grow into the last share until the
+  // next call of setMaxBytes.
+  private static final int BORROWABLE_SHARE_COUNT = 4;
+  // A location is the index of a block, and below it the offset of a record.
+  private static final int OFFSET_BITS = 22;
+  private static final int MAX_BLOCK_COUNT = (1 << (LocationTable.LOCATION_BITS - OFFSET_BITS)) - 1;
   private static final int HEAP_SHARE_DIVISOR = 16;
   // Shared by all caches, because a history keeps its ID when it moves to another event loop.
   private static final AtomicLong LAST_OWNER_ID = new AtomicLong();
@@ -54,7 +60,7 @@ public final class RetryCache {
   private final ByteReader reader = new ByteReader();
   private Generation young = new Generation();
   private Generation old = new Generation();
-  private long shareBytes;
+  private long maxGenerationBytes;
 
   // Only written, so that the compiler cannot remove the loads of addBlock.
   @SuppressWarnings("UnusedVariable")
@@ -82,22 +88,25 @@ public final class RetryCache {
    * ShardHistory#trimCaches}.
    */
   public void setMaxBytes(long maxBytes) {
-    shareBytes = Math.min(maxShareBytes, maxBytes / SHARE_COUNT);
+    long shareBytes = Math.min(maxShareBytes, maxBytes / SHARE_COUNT);
     long endedIdBytes = 2L * generationCapacity * ENDED_ID_BYTES_PER_CACHED_REQUEST;
     endedIdBudget.setLimits(Math.min(endedIdBytes, 2 * shareBytes), 2 * shareBytes);
     // The generation that starts last exceeds the limit.
     unusedIdBudget.setLimits(shareBytes, 2 * shareBytes);
-    while (young.byteCount + old.byteCount > 2 * shareBytes) {
+    long freeBytes = BORROWABLE_SHARE_COUNT * shareBytes - sumIdCacheBytes();
+    maxGenerationBytes = Math.max(shareBytes, freeBytes / 2);
+    while (young.getByteCount() + old.getByteCount() > 2 * maxGenerationBytes) {
       evictOldGeneration();
     }
   }
 
   /** Returns the heap of all that {@link #setMaxBytes} limits. */
   public long estimateHeapBytes() {
-    return young.byteCount
-        + old.byteCount
-        + endedIdBudget.getUsedBytes()
-        + unusedIdBudget.getUsedBytes();
+    return young.getByteCount() + old.getByteCount() + sumIdCacheBytes();
+  }
+
+  private long sumIdCacheBytes() {
+    return endedIdBudget.getUsedBytes() + unusedIdBudget.getUsedBytes();
   }
 
   /**
@@ -146,8 +155,8 @@ public final class RetryCache {
 
   /** Returns false if loading the block would add to the cache. */
   boolean isLoaded(long ownerId, long blockNumber) {
-    return generationCapacity == 0
-        || young.loadedBlocks.contains(new BlockId(ownerId, blockNumber));
+    BlockId id = new BlockId(ownerId, blockNumber);
+    return generationCapacity == 0 || young.loadedBlocks.contains(id) || old.loadedBlocks.contains(id);
   }
 
   /** Notes that {@link #addBlock} will follow for the block. */
@@ -157,13 +166,15 @@ public final class RetryCache {
 
   void addBlock(long ownerId, DecodedBlock block) {
     byte[] records = block.copyRecords();
-    long byteCount = records.length + (long) block.getCount() * LocationTable.BYTES_PER_LOCATION;
-    if (young.requestCount >= generationCapacity || young.byteCount + byteCount > shareBytes) {
+    // The partitions of the table double at about the same time, so the last step can exceed this.
+    if (young.requestCount >= generationCapacity
+        || young.blocks.size() == MAX_BLOCK_COUNT
+        || young.getByteCount() + records.length > maxGenerationBytes) {
       evictOldGeneration();
     }
-    long blockLocation = (long) young.blocks.size() << Integer.SIZE;
+    long blockLocation = (long) young.blocks.size() << OFFSET_BITS;
     young.blocks.add(new CachedBlock(ownerId, records));
-    young.byteCount += byteCount;
+    young.recordByteCount += records.length;
     young.requestCount += block.getCount();
     long sum = 0;
     for (int index = 0; index < block.getCount(); index++) {
@@ -186,10 +197,14 @@ public final class RetryCache {
     if (location == NO_LOCATION) {
       return false;
     }
-    CachedBlock block = generation.blocks.get((int) (location >>> Integer.SIZE));
-    int offset = (int) location;
+    CachedBlock block = generation.getBlock(location);
+    int offset = getOffset(location);
     use.readFrom(reader.wrap(block.records(), offset, block.records().length - offset));
     return block.ownerId() == ownerId;
+  }
+
+  private static int getOffset(long location) {
+    return (int) location & ((1 << OFFSET_BITS) - 1);
   }
 
   private record BlockId(long ownerId, long blockNumber) {}
@@ -197,14 +212,21 @@ public final class RetryCache {
   private record CachedBlock(long ownerId, byte[] records) {}
 
   private static final class Generation {
-    // The index of a block in blocks, and below it the offset of a record.
     final LocationTable locations = new LocationTable();
     final List<CachedBlock> blocks = new ArrayList<>();
     // The open block at each block's last miss.
     final Map<BlockId, Long> lastMisses = new HashMap<>();
     final Set<BlockId> loadedBlocks = new HashSet<>();
     int requestCount;
-    long byteCount;
+    long recordByteCount;
+
+    long getByteCount() {
+      return recordByteCount + locations.getByteCount();
+    }
+
+    CachedBlock getBlock(long location) {
+      return blocks.get((int) (location >>> OFFSET_BITS));
+    }
 
     long preloadUses(long[] hashes, int hashCount) {
       long sum = 0;
@@ -217,8 +239,8 @@ public final class RetryCache {
       for (int index = 0; index < hashCount; index++) {
         long location = locations.getLocation(hashes[index]);
         if (location != NO_LOCATION) {
-          byte[] records = blocks.get((int) (location >>> Integer.SIZE)).records();
-          int offset = (int) location;
+          byte[] records = getBlock(location).records();
+          int offset = getOffset(location);
           sum += records[offset] + records[Math.min(offset + RECORD_BYTES, records.length - 1)];
         }
       }

@@ -45,6 +45,26 @@ class RetryCacheTest {
     assertThat(cache.estimateHeapBytes()).isBetween(1L, MAX_BYTES);
   }
 
+  @Test
+  void shouldBorrowTheSharesThatTheIdCachesLeaveAndReturnThem() {
+    var cache = new RetryCache(HistoryConfig.DEFAULT.retryCacheCapacity());
+    long shareBytes = MAX_BYTES;
+    cache.setMaxBytes(5 * shareBytes);
+    retryOrders(cache);
+    replica.suspensionCount = 0;
+
+    retryOrders(cache);
+
+    assertThat(replica.suspensionCount).isZero();
+    assertThat(cache.estimateHeapBytes()).isGreaterThan(2 * shareBytes);
+
+    cache.getEndedIdBudget().addUsedBytes(2 * shareBytes);
+    cache.getUnusedIdBudget().addUsedBytes(shareBytes);
+    cache.setMaxBytes(5 * shareBytes);
+
+    assertThat(cache.estimateHeapBytes()).isLessThanOrEqualTo(5 * shareBytes);
+  }
+
   private void retryOrders(RetryCache cache) {
     replica.history.setRetryCache(cache);
     RequestIndex requests = replica.history.getRequests();
