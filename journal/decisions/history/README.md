@@ -3,6 +3,7 @@
 - [The cost of the event log](event-log-cost.md)
 - [The event log](event-log.md)
 - [Fills stored, or recomputed from a retained log](fill-storage.md)
+- [Followers keep their blocks in the page cache](followers-page-cache.md)
 - [The CPU time of recording history](history-recording.md)
 - [History and duplicate detection](history.md)
 - [Updating ID state in batches](id-batches.md)
@@ -12,5 +13,6 @@
 - [Packed event blocks](packed-blocks.md)
 - [Packing history once, or lazily](packing-once.md)
 - [Relative IDs in the log and the spans, and what limits uniform firms](relative-ids.md)
+- [The size of the retry cache](retry-cache-size.md)
 - [Loading the blocks of a retry storm](retry-storms.md)
 - [Unordered IDs on a hot leader](unordered-ids.md)

@@ -46,7 +46,7 @@ public final class BlockLog implements AutoCloseable {
   private final int maxFileBytes;
   private final NavigableMap<Long, BlockSegment> segmentsByFirstKey = new ConcurrentSkipListMap<>();
   private final IdleReaders idleReaders = new IdleReaders();
-  // The recently opened readers minus the recent appends.
+  // The number of further appends that evict nothing.
   private final AtomicInteger readSurplus = new AtomicInteger();
   private volatile boolean readerPoolEnabled;
   private volatile long lastKey = NO_KEY;
@@ -89,6 +89,14 @@ public final class BlockLog implements AutoCloseable {
   /** Lets a few closed readers keep their files open for later ones, until {@link #close}. */
   public void enableReaderPool() {
     readerPoolEnabled = true;
+  }
+
+  /**
+   * Keeps the log's pages in the page cache while {@code blockCount} more blocks are appended, up
+   * to 256. Each opened reader of a pool does so for one block. Thread-safe.
+   */
+  public void deferEviction(int blockCount) {
+    readSurplus.updateAndGet(surplus -> Math.min(surplus + blockCount, MAX_READ_SURPLUS));
   }
 
   /** Returns the key of the last block, or {@link #NO_KEY}. Does not block. */
@@ -205,7 +213,7 @@ public final class BlockLog implements AutoCloseable {
   public BlockReader openReader(long key, ReadMode mode) {
     BlockReader reader = null;
     if (readerPoolEnabled) {
-      readSurplus.updateAndGet(surplus -> Math.min(surplus + 1, MAX_READ_SURPLUS));
+      deferEviction(1);
       Long firstKey = segmentsByFirstKey.floorKey(key);
       reader = firstKey == null ? null : idleReaders.takeReader(firstKey);
     }

@@ -23,6 +23,8 @@ final class EventLog {
   // An unpacked block is ten times as large.
   private static final int MAX_UNPACKED_BLOCK_COUNT = 128;
   private static final int SAMPLED_BLOCK_INTERVAL = 16;
+  // Filling this many blocks of new pages costs about as much as a search on the device.
+  private static final int KEPT_BLOCKS_PER_OLD_RETRY = 8;
 
   private final HistoryConfig config;
   private final Workers workers;
@@ -105,6 +107,17 @@ final class EventLog {
 
   boolean isCached(long blockNumber) {
     return blockNumber >= getFirstCachedBlockNumber();
+  }
+
+  /**
+   * Notes that the shard has answered a retry of the request at {@code sequence}. If its leader
+   * needed a file for that, every replica keeps its files in the page cache. A new leader would
+   * otherwise hold a stream for a read from the device at each such retry.
+   */
+  void onRetry(long sequence) {
+    if (!isCached(config.layout().getBlockNumber(sequence))) {
+      blockLog.deferEviction(KEPT_BLOCKS_PER_OLD_RETRY);
+    }
   }
 
   /** Writes every block that has no event yet in at least {@code version}. */

@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.history.index.MemoryKeyHasher;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.storage.CorruptDataException;
 import com.rivanne.storage.ReadMode;
@@ -127,6 +128,14 @@ final class IdSearches {
   /** Lets a share of {@code admittedCount} requests search on the event loop. */
   void addLoopCredit(int admittedCount) {
     loopCredit = Math.min(loopCredit + admittedCount, MAX_LOOP_CREDIT);
+  }
+
+  /** Notes that this replica has applied a request with the verdict {@code repeat}. */
+  void onRepeat(Verdict repeat) {
+    // Accepted requests are a sufficient sample, and only their results locate their blocks.
+    if (repeat.resultValue != OrderIds.NONE) {
+      log.onRetry(OrderIds.getReportSequence(repeat.resultValue));
+    }
   }
 
   int getCount() {

@@ -3,9 +3,9 @@ package com.rivanne.history;
 import java.util.Arrays;
 
 /**
- * Maps the low 32 bits of uniform hashes to locations, by linear probing. So a lookup can return the
- * location of another hash, which the caller must detect. It consists of many small tables, so that
- * growing one does not stall an event loop. Not thread-safe.
+ * Maps the low 32 bits of uniform hashes to locations, by linear probing. So a lookup can return
+ * the location of another hash, which the caller must detect. It consists of many small tables, so
+ * that growing one does not stall an event loop. Not thread-safe.
  */
 final class LocationTable {
   static final long NO_LOCATION = -1;

@@ -121,6 +121,7 @@ public final class RequestIndex {
     Verdict verdict = getOwnVerdict();
     if (verdict.hasOwnUse(OwnUse.REPEAT)) {
       cacheRepeatedResult(request, verdict);
+      searches.onRepeat(verdict);
     }
     return verdict.getOwnLookup();
   }

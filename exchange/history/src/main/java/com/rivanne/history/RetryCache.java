@@ -25,9 +25,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * In a storm, it loads the whole range of blocks in which the last 16 searches ended, if four
  * searches wait for each block. An event loop's shards share its 4M entries, which are dropped
  * within 20 s, and sooner if they exceed what the ID caches leave of {@link #setMaxBytes}. An entry
- * takes about 36 bytes with a numeric ID. For 20 s after
- * frequent retries, a leader also <em>retains</em> the requests of the last 500 ms with their
- * results, up to 196,608.
+ * takes about 36 bytes with a numeric ID. For 20 s after frequent retries, a leader also
+ * <em>retains</em> the requests of the last 500 ms with their results, up to 196,608.
  */
 public final class RetryCache {
   /** The interval at which the owner calls {@link #evictOldGeneration}. */
@@ -156,7 +155,9 @@ public final class RetryCache {
   /** Returns false if loading the block would add to the cache. */
   boolean isLoaded(long ownerId, long blockNumber) {
     BlockId id = new BlockId(ownerId, blockNumber);
-    return generationCapacity == 0 || young.loadedBlocks.contains(id) || old.loadedBlocks.contains(id);
+    return generationCapacity == 0
+        || young.loadedBlocks.contains(id)
+        || old.loadedBlocks.contains(id);
   }
 
   /** Notes that {@link #addBlock} will follow for the block. */

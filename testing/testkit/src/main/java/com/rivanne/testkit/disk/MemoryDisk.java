@@ -43,6 +43,7 @@ public final class MemoryDisk {
   private boolean shouldFailNextSync;
   private int bootCount;
   private int openFileCount;
+  private int evictionCount;
 
   public MemoryDisk(long seed) {
     this(seed, BLOCK_BYTES);
@@ -148,6 +149,11 @@ public final class MemoryDisk {
     return openFileCount;
   }
 
+  /** Returns the number of calls of {@link StorageFile#evictPrefix}. */
+  public synchronized int getEvictionCount() {
+    return evictionCount;
+  }
+
   /** Returns the paths of all files, sorted. */
   public synchronized List<String> listPaths() {
     return List.copyOf(collectInodesByPath().keySet());
@@ -236,6 +242,10 @@ public final class MemoryDisk {
 
   synchronized void addOpenFiles(int count) {
     openFileCount += count;
+  }
+
+  synchronized void countEviction() {
+    evictionCount++;
   }
 
   synchronized void beginOperation() {

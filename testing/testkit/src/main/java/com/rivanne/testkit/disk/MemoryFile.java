@@ -110,6 +110,7 @@ final class MemoryFile implements StorageFile {
   public void evictPrefix(long endPosition) {
     synchronized (disk) {
       inode.evictPrefix(endPosition);
+      disk.countEviction();
     }
   }
 
