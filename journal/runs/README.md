@@ -23,6 +23,7 @@
 - [After drafts and the fixes for overload](order-path-drafts.md)
 - [Where the time goes on one machine](where-the-time-goes.md)
 - [On separate machines](separate-machines.md)
+- [Turns to write on separate machines](write-turns.md)
 - [The figures that release 0.4.0 replaced](figures-before-0.4.0.md)
 
 ## Earlier measurements
