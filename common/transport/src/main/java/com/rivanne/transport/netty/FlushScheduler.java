@@ -19,6 +19,13 @@ import org.jspecify.annotations.Nullable;
  * a round takes 8 ms, if the CPU allows. While clients wait for their turn, a gateway's links to
  * nodes take turns too, at half that rate.
  *
+ * <p>Between hosts, a round takes 8 round trips as the kernel now measures them. More writes
+ * lengthen the queues on the path and so the round, until the two balance. The writes of the
+ * interval come on top, and go to the busy connections: a turn is shorter by the square root of the
+ * messages in a round, which minimizes the mean wait for a given number of writes. Once the queues
+ * would need more than the longest round, those further writes shrink in proportion. See
+ * journal/decisions/performance/adaptive-turns.md.
+ *
  * <p>A gateway writes a client's output at once when it reaches 16 KiB. Low-priority frames, which
  * many connections get at the same moment, leave with the connection's next other frame. Failing
  * that, such connections get a turn at four a millisecond, or faster if that would take over 50 ms.
@@ -53,19 +60,32 @@ final class FlushScheduler<T> {
   /** A longer interval lengthens a round, but heartbeats must arrive within an election timeout. */
   static final long MAX_NODE_ROUND_NS = 16_000_000;
 
-  /** Between hosts, a shorter round would let a thousand connections override the interval. */
-  static final int MIN_ROUND_TRIPS_PER_ROUND = 64;
+  /** Between hosts, in round trips that include the current queueing delay. */
+  static final int LOADED_ROUND_TRIPS_PER_ROUND = 8;
+
+  /** The longest round without packet loss, in round trips without a queueing delay. */
+  static final int MAX_ROUND_TRIPS_PER_ROUND = 64;
+
+  // About one request or answer. Only the square root of an error matters.
+  private static final int MESSAGE_BYTES = 64;
 
   private final Queue<T> nodeConnections = new ArrayDeque<>();
-  private final Queue<T> clientConnections = new ArrayDeque<>();
+  private final DeadlineQueue<T> clientConnections = new DeadlineQueue<>();
   private double clientTokens = BURST_WRITE_COUNT;
   private long cpuIntervalNs = WRITE_INTERVAL_NS;
   private double nodeTokens;
   private long writeIntervalNs = WRITE_INTERVAL_NS;
   private long roundTripNs;
+  private long loadedRoundTripNs;
+  // Also advances with each added connection, so equal turns keep their order.
+  private long clockNs;
 
   void setRoundTripNs(long newRoundTripNs) {
     roundTripNs = newRoundTripNs;
+  }
+
+  void setLoadedRoundTripNs(long newLoadedRoundTripNs) {
+    loadedRoundTripNs = newLoadedRoundTripNs;
   }
 
   void setWriteIntervalNs(long intervalNs) {
@@ -86,8 +106,14 @@ final class FlushScheduler<T> {
     return writeIntervalNs > WRITE_INTERVAL_NS;
   }
 
-  void addConnection(T connection, PeerKind peerKind) {
-    (peerKind == PeerKind.NODE ? nodeConnections : clientConnections).add(connection);
+  /** {@code bytesPerNs} is the connection's {@link OutputRate}. */
+  void addConnection(T connection, PeerKind peerKind, double bytesPerNs) {
+    if (peerKind == PeerKind.NODE) {
+      nodeConnections.add(connection);
+    } else {
+      long turnNs = isThrottled() ? computeTurnNs(bytesPerNs) : 0;
+      clientConnections.addElement(connection, ++clockNs + turnNs);
+    }
   }
 
   boolean isEmpty() {
@@ -96,17 +122,18 @@ final class FlushScheduler<T> {
 
   /** Adds the tokens for the {@code elapsedNs} since the previous call. */
   void addTokens(long elapsedNs) {
-    long roundNs =
-        Math.max(
-            MAX_ROUND_NS * writeIntervalNs / WRITE_INTERVAL_NS,
-            MIN_ROUND_TRIPS_PER_ROUND * roundTripNs);
-    double newClientTokens = computeTokens(clientConnections, roundNs, elapsedNs);
-    double newNodeTokens =
+    clockNs += elapsedNs;
+    double clientWritesPerNs = computeClientWritesPerNs();
+    double nodeWritesPerNs =
         isThrottled()
-            ? computeTokens(nodeConnections, Math.min(roundNs, MAX_NODE_ROUND_NS), elapsedNs)
-            : newClientTokens / 2;
-    clientTokens = limitTokens(clientTokens + newClientTokens, clientConnections);
-    nodeTokens = limitTokens(nodeTokens + newNodeTokens, nodeConnections);
+            ? computeWritesPerNs(
+                nodeConnections.size(), Math.min(computeMaxRoundNs(), MAX_NODE_ROUND_NS))
+            : clientWritesPerNs / 2;
+    clientTokens =
+        limitTokens(
+            clientTokens + clientWritesPerNs * (double) elapsedNs, clientConnections.size());
+    nodeTokens =
+        limitTokens(nodeTokens + nodeWritesPerNs * (double) elapsedNs, nodeConnections.size());
   }
 
   /**
@@ -123,7 +150,7 @@ final class FlushScheduler<T> {
       return null;
     }
     clientTokens--;
-    return clientConnections.remove();
+    return clientConnections.removeEarliest();
   }
 
   /** Returns the shortest time from one iteration to the next, which is 0 unless writes wait. */
@@ -132,13 +159,42 @@ final class FlushScheduler<T> {
     return Math.min(waitingCount * writeIntervalNs, BURST_WRITE_COUNT / 4 * WRITE_INTERVAL_NS);
   }
 
-  private double computeTokens(Queue<T> connections, long roundNs, long elapsedNs) {
-    long intervalNs = isThrottled() ? writeIntervalNs : cpuIntervalNs;
-    double writesPerNs = Math.max(1.0 / intervalNs, (double) connections.size() / roundNs);
-    return writesPerNs * (double) elapsedNs;
+  private long computeMaxRoundNs() {
+    return Math.max(
+        MAX_ROUND_NS * writeIntervalNs / WRITE_INTERVAL_NS,
+        MAX_ROUND_TRIPS_PER_ROUND * roundTripNs);
   }
 
-  private double limitTokens(double tokens, Queue<T> connections) {
-    return Math.min(tokens, Math.max(BURST_WRITE_COUNT, connections.size()));
+  /** Returns the round that the path can carry, which can exceed the longest round. */
+  private long computePathRoundNs() {
+    return Math.max(MAX_ROUND_NS, LOADED_ROUND_TRIPS_PER_ROUND * loadedRoundTripNs);
+  }
+
+  private long computeRoundNs() {
+    return Math.min(computePathRoundNs(), computeMaxRoundNs());
+  }
+
+  private long computeTurnNs(double bytesPerNs) {
+    double roundNs = (double) computeRoundNs();
+    return (long) (roundNs / Math.sqrt(Math.max(1, bytesPerNs * roundNs / MESSAGE_BYTES)));
+  }
+
+  private double computeClientWritesPerNs() {
+    int waitingCount = clientConnections.size();
+    if (!isThrottled()) {
+      return computeWritesPerNs(waitingCount, computeRoundNs());
+    }
+    double roundNs = (double) computeRoundNs();
+    double busyWritesPerNs = roundNs / (double) computePathRoundNs() / (double) writeIntervalNs;
+    return Math.max(1.0 / writeIntervalNs, waitingCount / roundNs + busyWritesPerNs);
+  }
+
+  private double computeWritesPerNs(int waitingCount, long roundNs) {
+    long intervalNs = isThrottled() ? writeIntervalNs : cpuIntervalNs;
+    return Math.max(1.0 / intervalNs, (double) waitingCount / roundNs);
+  }
+
+  private static double limitTokens(double tokens, int waitingCount) {
+    return Math.min(tokens, Math.max(BURST_WRITE_COUNT, waitingCount));
   }
 }

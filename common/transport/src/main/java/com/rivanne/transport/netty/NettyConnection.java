@@ -46,6 +46,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
 
   private final DeferredTask earlyFlush;
   private final NettyEventLoop loop;
+  private final OutputRate outputRate;
   private final PeerKind peerKind;
   private final int peerNodeId;
   private final Queue<Runnable> tasksBeforeFlush = new ArrayDeque<>(1);
@@ -77,6 +78,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   NettyConnection(NettyEventLoop loop, PeerKind peerKind, int peerNodeId) {
     this.loop = loop;
     earlyFlush = new DeferredTask(loop, this::flushFrames);
+    outputRate = new OutputRate(loop.getTimeNs());
     this.peerKind = peerKind;
     this.peerNodeId = peerNodeId;
     ownDecoder = peerKind.createDecoder();
@@ -299,7 +301,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
 
   private void scheduleFlush() {
     if (!flushScheduled) {
-      loop.requestFlush(this, peerKind);
+      loop.requestFlush(this, peerKind, outputRate);
       flushScheduled = true;
     }
   }
@@ -320,6 +322,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     if (state == State.OPEN && tlsEngine != null) {
       long startNs = loop.getTimeNs();
       writeFrames(tlsEngine, frames.getArray(), frames.getLength());
+      outputRate.recordWrite(frames.getLength(), startNs);
       loop.recordWrite(loop.getTimeNs() - startNs, frames.getLength());
     }
     loop.getEncoders().releaseEncoder(frames);

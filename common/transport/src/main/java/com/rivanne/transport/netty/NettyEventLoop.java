@@ -242,9 +242,9 @@ final class NettyEventLoop implements EventLoop {
     return unflushedConnections.isThrottled();
   }
 
-  void requestFlush(NettyConnection connection, PeerKind peerKind) {
+  void requestFlush(NettyConnection connection, PeerKind peerKind, OutputRate outputRate) {
     requireLoopThread();
-    unflushedConnections.addConnection(connection, peerKind);
+    unflushedConnections.addConnection(connection, peerKind, outputRate.getBytesPerNs());
   }
 
   void requestLowPriorityFlush(NettyConnection connection) {
@@ -313,6 +313,7 @@ final class NettyEventLoop implements EventLoop {
     long nowNs = getTimeNs();
     unflushedConnections.setWriteIntervalNs(writeIntervalController.updateIntervalNs(nowNs));
     unflushedConnections.setRoundTripNs(writeIntervalController.getRoundTripNs());
+    unflushedConnections.setLoadedRoundTripNs(writeIntervalController.getLoadedRoundTripNs());
     unflushedConnections.addTokens(nowNs - lastFlushNs);
     lastFlushNs = nowNs;
     NettyConnection connection;

@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * The kernel's measurements of a process's connections to other hosts. All event loops share them,
@@ -23,9 +24,15 @@ final class PathStatistics {
   /** Records one connection's smoothed round trip, and whether it retransmitted recently. */
   synchronized void addSample(
       InetAddress peerAddress, long roundTripNs, boolean retransmitted, long nowNs) {
-    Peer peer = peers.computeIfAbsent(peerAddress, address -> new Peer());
+    Peer peer = peers.computeIfAbsent(peerAddress, address -> new Peer(nowNs));
     // Delayed acknowledgements inflate the smoothed value, so only its minimum describes the path.
     peer.minRoundTripNs = Math.min(peer.minRoundTripNs, roundTripNs);
+    if (nowNs - peer.windowStartNs >= WINDOW_NS) {
+      peer.previousWindowMinNs = peer.windowMinNs;
+      peer.windowMinNs = roundTripNs;
+      peer.windowStartNs = nowNs;
+    }
+    peer.windowMinNs = Math.min(peer.windowMinNs, roundTripNs);
     peer.lastSampleNs = nowNs;
     if (retransmitted) {
       peer.hasRetransmitted = true;
@@ -35,9 +42,23 @@ final class PathStatistics {
 
   /** Returns the median of the peers' shortest round trips, or 0 without a sample. */
   synchronized long computeRoundTripNs() {
-    long[] roundTripsNs =
-        peers.values().stream().mapToLong(peer -> peer.minRoundTripNs).sorted().toArray();
-    return roundTripsNs.length == 0 ? 0 : roundTripsNs[(roundTripsNs.length - 1) / 2];
+    return Math.min(
+        computeMedian(peers.values().stream().mapToLong(peer -> peer.minRoundTripNs)),
+        MAX_ROUND_TRIP_NS);
+  }
+
+  /**
+   * Returns by how much the median peer's recent round trip exceeds its shortest, or 0 without a
+   * recent sample. That is the time in the queues that most paths share, so it rises as this host
+   * or its network nears a limit, and not with distance or with one slow peer.
+   */
+  synchronized long computeQueueingDelayNs(long nowNs) {
+    return computeMedian(
+        peers.values().stream()
+            .filter(peer -> nowNs - peer.lastSampleNs <= WINDOW_NS)
+            .mapToLong(
+                peer ->
+                    Math.min(peer.windowMinNs, peer.previousWindowMinNs) - peer.minRoundTripNs));
   }
 
   /** Returns whether so many peers recently needed retransmissions that the cause is local. */
@@ -53,10 +74,22 @@ final class PathStatistics {
         && 3 * retransmittingCount >= sampledCount;
   }
 
+  private static long computeMedian(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
   private static final class Peer {
-    long minRoundTripNs = MAX_ROUND_TRIP_NS;
+    long minRoundTripNs = Long.MAX_VALUE;
+    long windowMinNs = Long.MAX_VALUE;
+    long previousWindowMinNs = Long.MAX_VALUE;
+    long windowStartNs;
     long lastSampleNs;
     long lastRetransmissionNs;
     boolean hasRetransmitted;
+
+    Peer(long nowNs) {
+      windowStartNs = nowNs;
+    }
   }
 }

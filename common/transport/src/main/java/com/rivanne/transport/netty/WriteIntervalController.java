@@ -19,10 +19,10 @@ package com.rivanne.transport.netty;
  *       again in 7 s
  * </table>
  *
- * <p>Connections take turns, and the rate rises with their number once more than about 230 wait on
- * a loop and a round takes 64 round trips. The loops of a node share its links. Links between nodes
- * get their turns far within the election timeout, and output of 16 KiB leaves at once. A gateway
- * measures only its links to nodes, so a firm's packet loss slows no other firm.
+ * <p>Connections take turns, and {@link FlushScheduler} raises the rate with their number as far as
+ * the queueing delay allows. The loops of a node share its links. Links between nodes get their
+ * turns far within the election timeout, and output of 16 KiB leaves at once. A gateway measures
+ * only its links to nodes, so a firm's packet loss slows no other firm.
  */
 final class WriteIntervalController {
   /** For each kind of connection, over all loops of the process. */
@@ -33,6 +33,8 @@ final class WriteIntervalController {
   static final double BACKOFF_FACTOR = 1.4;
   static final double MAX_BACKOFF = 16;
   private static final double DECAY_FACTOR = 0.98;
+  // A delay of one window, such as a collection's, hardly changes the mean.
+  private static final int QUEUEING_DELAY_WINDOW_COUNT = 4;
   // A small host also needs its CPUs for the packets of these writes.
   private static final int WRITES_PER_CPU = 4;
 
@@ -42,6 +44,7 @@ final class WriteIntervalController {
   private long windowStartNs;
   private long writeCount;
   private long roundTripNs;
+  private long queueingDelayNs;
   private double backoff = 1;
   private long intervalNs = FlushScheduler.WRITE_INTERVAL_NS;
 
@@ -69,6 +72,11 @@ final class WriteIntervalController {
     return roundTripNs;
   }
 
+  /** Returns the round trip with the mean queueing delay, multiplied by the backoff. */
+  long getLoadedRoundTripNs() {
+    return (long) ((double) (roundTripNs + queueingDelayNs) * backoff);
+  }
+
   /** Returns the interval, which changes at most once in {@link PathStatistics#WINDOW_NS}. */
   long updateIntervalNs(long nowNs) {
     long elapsedNs = nowNs - windowStartNs;
@@ -78,6 +86,8 @@ final class WriteIntervalController {
       backoff = congested ? backoff * BACKOFF_FACTOR : backoff * DECAY_FACTOR;
       backoff = Math.max(1, Math.min(backoff, MAX_BACKOFF));
       roundTripNs = paths.computeRoundTripNs();
+      queueingDelayNs +=
+          (paths.computeQueueingDelayNs(nowNs) - queueingDelayNs) / QUEUEING_DELAY_WINDOW_COUNT;
       intervalNs = (long) (computeBaseIntervalNs() * backoff);
       windowStartNs = nowNs;
       writeCount = 0;

@@ -7,9 +7,12 @@ import static com.rivanne.transport.netty.WriteIntervalController.BACKOFF_FACTOR
 import static com.rivanne.transport.netty.WriteIntervalController.MAX_BACKOFF;
 import static com.rivanne.transport.netty.WriteIntervalController.MAX_WRITES_PER_ROUND_TRIP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.net.InetAddress;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteIntervalControllerTest {
   private static final int LOOP_COUNT = 4;
@@ -89,6 +92,40 @@ class WriteIntervalControllerTest {
   @Test
   void shouldIgnoreLossWhileTheLoopWritesLittle() {
     assertThat(runWindows(10, PEER_COUNT, 0.2)).isEqualTo(BASE_INTERVAL_NS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ROUND_TRIP_NS, 80_000_000})
+  void shouldFollowTheQueueingDelayAtAnyDistance(long shortestRoundTripNs) {
+    long expectedNs = Math.min(shortestRoundTripNs, MAX_ROUND_TRIP_NS);
+    for (long delayNs : new long[] {0, 10_000_000, 0}) {
+      for (int index = 0; index < 40; index++) {
+        // A quiet connection, whose acknowledgements are delayed.
+        addSamples(PEER_COUNT, shortestRoundTripNs + 40_000_000, 0);
+        addSamples(PEER_COUNT, shortestRoundTripNs + delayNs, 0);
+        endWindow(1);
+      }
+      assertThat(controller.getLoadedRoundTripNs()).isCloseTo(expectedNs + delayNs, within(1000L));
+    }
+  }
+
+  @Test
+  void shouldIgnoreTheQueueingDelayOfAMinorityOfPeers() {
+    addSamples(PEER_COUNT, ROUND_TRIP_NS, 0);
+    for (int index = 0; index < 10; index++) {
+      endWindow(1);
+      addSamples(PEER_COUNT, 500_000_000, 0);
+      addSamples(PEER_COUNT / 2 + 1, ROUND_TRIP_NS, 0);
+    }
+
+    assertThat(controller.getLoadedRoundTripNs()).isEqualTo(ROUND_TRIP_NS);
+  }
+
+  @Test
+  void shouldLengthenTheLoadedRoundTripUnderLoss() {
+    runWindows(100, PEER_COUNT, 1);
+
+    assertThat(controller.getLoadedRoundTripNs()).isEqualTo((long) (ROUND_TRIP_NS * MAX_BACKOFF));
   }
 
   private long runWindows(int windowCount, int retransmittingCount, double utilization) {
