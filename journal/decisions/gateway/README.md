@@ -11,4 +11,5 @@
 - [The overload limit behind a saturated leader](saturated-leaders.md)
 - [Catching up after sessions move](shared-report-scans.md)
 - [A gateway that pauses and resumes](silent-gateways.md)
+- [Sessions leave a slow gateway](slow-gateways.md)
 - [Standby connections](standby-connections.md)

@@ -288,6 +288,7 @@ public final class ClientSession {
     requestRate.countTick();
     standbyKeeper.countTick(requestRate.getRequestsPerSecond());
     link.checkTimeouts(nowNs, requests.getPendingCount() > 0 || !queries.isEmpty());
+    reconnectIfDrained();
     if (keepalive != null) {
       keepalive.checkTimeouts(nowNs);
     }

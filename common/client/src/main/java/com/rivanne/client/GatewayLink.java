@@ -17,26 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session connected to one of its gateways. It moves to the next gateway when the
- * connection closes or a heartbeat gets no answer. The first gateway is the preferred one, to which
- * it can return. Owned by the session's event loop.
+ * connection closes, or heartbeats get no answer or late ones. The first gateway is the preferred
+ * one, to which it can return. Owned by the session's event loop.
  */
 final class GatewayLink {
   private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long MAX_HEARTBEAT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
-  // A gateway drops a cancel-on-disconnect session after 3 s of silence.
-  private static final long MAX_MONITORED_HEARTBEAT_INTERVAL_NS =
-      TimeUnit.MILLISECONDS.toNanos(500);
   // A logon timeout exceeds the default grace period, so other gateways are tried meanwhile.
   private static final int SILENT_TICKS_PER_ALTERNATIVE = 8;
   private static final long CLOSE_PROBE_INTERVAL_NS = 2 * SessionGroup.TICK_NS;
   // A return that waits longer for results is abandoned, so a failed shard cannot hold the others.
   private static final long RETURN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
-  private static final int HEARTBEATS_PER_TIMEOUT = 4;
-  // Most of a venue's sessions have no pending request, and each heartbeat costs two writes.
-  private static final int IDLE_HEARTBEATS_PER_TIMEOUT = 2;
   // A logon includes the TLS handshake, which is slow on a newly started or overloaded gateway.
   private static final int LOGON_TIMEOUT_FACTOR = 2;
+  private static final String SLOW_GATEWAY_REASON = "the gateway is slower than others";
   // Requests that timed out stay in the send queue, so the pending limit alone does not bound it.
   private static final long MAX_QUEUED_BYTES = 256L << 20;
 
@@ -61,11 +55,12 @@ final class GatewayLink {
   private final boolean mayReturn;
   private final Handler handler;
   private final SilenceDetector silence = new SilenceDetector();
+  private final SlowGatewayDetector slowness;
+  private final Heartbeats heartbeats;
   private final StandbyKeeper standbyKeeper;
   // Deliveries of the current connection's input. Reading pauses while there are any.
   private final Deque<Runnable> backlog = new ArrayDeque<>(0);
   private boolean monitored;
-  private long maxHeartbeatIntervalNs = MAX_HEARTBEAT_INTERVAL_NS;
   private @Nullable Attempt attempt;
   // A connection to the next gateway, without a logon.
   private @Nullable Attempt standby;
@@ -77,17 +72,11 @@ final class GatewayLink {
   private boolean returning;
   // From the planned end of a working connection until the next logon or failure.
   private boolean switching;
-  private long returnDeadlineNs;
+  private long drainDeadlineNs;
   private boolean closed;
   private boolean readingPaused;
   private long loggedOnAtNs;
   private long loggedOffAtNs;
-  private long heartbeatSentAtNs;
-  // Over all connections. The heartbeats of a closed connection count as answered.
-  private long sentHeartbeatCount;
-  private long answeredHeartbeatCount;
-  // Any frame shows that the gateway is alive, so only a quiet link needs frequent heartbeats.
-  private long idleSinceNs;
   private long frameCount;
   private long checkedFrameCount;
   private boolean hadPendingMessages;
@@ -105,6 +94,8 @@ final class GatewayLink {
     this.resources = resources;
     this.gateways = gateways;
     this.handler = handler;
+    heartbeats = new Heartbeats(resources.loop);
+    slowness = new SlowGatewayDetector(resources.loop, standbyKeeper, this::getActivityAtOffset);
     heartbeatTimeoutNs = options.heartbeatTimeout().toNanos();
     long callTimeoutNs = options.requestTimeout().plus(options.lastAttemptTimeout()).toNanos();
     mayReturn = callTimeoutNs >= 2 * RETURN_TIMEOUT_NS;
@@ -115,7 +106,6 @@ final class GatewayLink {
   void startMonitoring() {
     resources.addMonitoredLinkCount(monitored || closed ? 0 : 1);
     monitored = true;
-    maxHeartbeatIntervalNs = MAX_MONITORED_HEARTBEAT_INTERVAL_NS;
   }
 
   /** Returns whether a cancel-on-disconnect link has only just started to wait for a logon. */
@@ -185,9 +175,8 @@ final class GatewayLink {
         getNextGatewayIndex(), Objects.requireNonNull(drainReason, "link is not draining"), true);
   }
 
-  /** A session stays if a reconnect could exceed its grace period or the timeouts of its calls. */
   boolean shouldReturn() {
-    return gatewayIndex != 0 && canSendRequests() && mayReturn && !monitored && isReading();
+    return gatewayIndex != 0 && isFreeToMove() && !slowness.delaysReturn();
   }
 
   /** Starts to drain the connection, and then connects to the preferred gateway. */
@@ -195,7 +184,7 @@ final class GatewayLink {
     if (shouldReturn()) {
       startDraining("returning to the preferred gateway");
       returning = true;
-      returnDeadlineNs = resources.loop.getTimeNs() + RETURN_TIMEOUT_NS;
+      drainDeadlineNs = resources.loop.getTimeNs() + RETURN_TIMEOUT_NS;
     }
   }
 
@@ -233,7 +222,7 @@ final class GatewayLink {
     loggedOn = true;
     switching = false;
     loggedOnAtNs = resources.loop.getTimeNs();
-    heartbeatSentAtNs = loggedOnAtNs;
+    heartbeats.sentAtNs = loggedOnAtNs;
   }
 
   /** Applies to the current connection, once it has logged on. */
@@ -245,9 +234,10 @@ final class GatewayLink {
   }
 
   void checkTimeouts(long nowNs, boolean hasPendingMessages) {
-    if (returning && nowNs - returnDeadlineNs >= 0) {
+    if (returning && nowNs - drainDeadlineNs >= 0) {
       cancelReturn();
     }
+    checkSlowGateway(nowNs, hasPendingMessages);
     // Leaving early needs another gateway, and could exceed a cancel-on-disconnect grace period.
     boolean mayLeaveEarly = loggedOn && gateways.size() > 1 && !monitored && isReading();
     silence.countTick(
@@ -255,7 +245,7 @@ final class GatewayLink {
     hadPendingMessages = hasPendingMessages;
     if (frameCount > checkedFrameCount) {
       checkedFrameCount = frameCount;
-      idleSinceNs = nowNs;
+      heartbeats.idleSinceNs = nowNs;
     }
     if (silence.checkTimeout() || (awaitingFrame && isReading() && remainingResponseNs <= 0)) {
       // The requests are sent again, so a gateway that resumes must not forward its old copies.
@@ -266,7 +256,7 @@ final class GatewayLink {
       if (monitored && gateways.size() > 1) {
         remainingResponseNs -= resources.tickDelayNs;
       }
-      if (silence.isHeartbeatDue() || isHeartbeatDue(nowNs, hasPendingMessages)) {
+      if (isHeartbeatDue(nowNs, hasPendingMessages)) {
         sendHeartbeat(nowNs);
       }
       probeForClose(nowNs);
@@ -321,24 +311,24 @@ final class GatewayLink {
     Connection connection = getConnection();
     resources.encoder.writeHeartbeat(connection.beginFrame());
     connection.endFrame();
-    return ++sentHeartbeatCount;
+    return heartbeats.recordSent(connection, getActivityAtOffset(0));
   }
 
   long getSentHeartbeatCount() {
-    return sentHeartbeatCount;
+    return heartbeats.getSentCount();
   }
 
   void recordHeartbeatAnswer() {
-    answeredHeartbeatCount++;
+    heartbeats.recordAnswer();
   }
 
   boolean isHeartbeatAnswered(long heartbeatNumber) {
-    return answeredHeartbeatCount >= heartbeatNumber;
+    return heartbeats.isAnswered(heartbeatNumber);
   }
 
   /** Sends a heartbeat that cannot wait for the end of the loop's iteration. */
   void flushDueHeartbeat(long nowNs) {
-    if (loggedOn && nowNs - heartbeatSentAtNs >= maxHeartbeatIntervalNs) {
+    if (loggedOn && heartbeats.isDueForGateway(nowNs, monitored)) {
       flushHeartbeat(nowNs);
     }
   }
@@ -389,7 +379,7 @@ final class GatewayLink {
    * Behind the backlog of a slow listener, only a failed write shows that the gateway has closed.
    */
   private void probeForClose(long nowNs) {
-    if (monitored && !backlog.isEmpty() && nowNs - heartbeatSentAtNs > CLOSE_PROBE_INTERVAL_NS) {
+    if (monitored && !backlog.isEmpty() && nowNs - heartbeats.sentAtNs > CLOSE_PROBE_INTERVAL_NS) {
       flushHeartbeat(nowNs);
     }
   }
@@ -422,8 +412,30 @@ final class GatewayLink {
 
   private void flushHeartbeat(long nowNs) {
     writeHeartbeat();
-    heartbeatSentAtNs = nowNs;
+    heartbeats.sentAtNs = nowNs;
     getConnection().flushFrames();
+  }
+
+  /** A session stays if a reconnect could exceed its grace period or the timeouts of its calls. */
+  private boolean isFreeToMove() {
+    return canSendRequests() && mayReturn && !monitored && isReading();
+  }
+
+  private void checkSlowGateway(long nowNs, boolean isPending) {
+    heartbeats.updateMeasurement(nowNs, isReading());
+    boolean shouldLeave = slowness.countTick(gateways.size(), isPending && isFreeToMove(), nowNs);
+    if (shouldLeave && standby != null && standby.hasAnswered) {
+      slowness.recordMove(nowNs);
+      startDraining(SLOW_GATEWAY_REASON);
+      drainDeadlineNs = nowNs + RETURN_TIMEOUT_NS;
+    } else if (SLOW_GATEWAY_REASON.equals(drainReason) && nowNs - drainDeadlineNs >= 0) {
+      getConnection().abort();
+      reconnect(SLOW_GATEWAY_REASON);
+    }
+  }
+
+  private GatewayActivity getActivityAtOffset(int offset) {
+    return resources.getActivity(gateways.get((gatewayIndex + offset) % gateways.size()));
   }
 
   private void cancelReturn() {
@@ -436,7 +448,7 @@ final class GatewayLink {
   }
 
   private int getNextGatewayIndex() {
-    return (gatewayIndex + 1) % gateways.size();
+    return (gatewayIndex + slowness.getNextOffset(gateways.size())) % gateways.size();
   }
 
   /** Opens a standby to each other gateway in turn, and moves to the first that answers. */
@@ -468,6 +480,7 @@ final class GatewayLink {
         dropStandby();
       } else {
         standby.awaitsRenewal = true;
+        standby.renewalStartNs = resources.loop.getTimeNs();
         standbyKeeper.sendRenewal(standby.connection);
       }
     }
@@ -494,10 +507,10 @@ final class GatewayLink {
   }
 
   private boolean isHeartbeatDue(long nowNs, boolean hasPendingMessages) {
-    int countPerTimeout =
-        hasPendingMessages || monitored ? HEARTBEATS_PER_TIMEOUT : IDLE_HEARTBEATS_PER_TIMEOUT;
-    return nowNs - heartbeatSentAtNs >= maxHeartbeatIntervalNs
-        || nowNs - idleSinceNs >= heartbeatTimeoutNs / countPerTimeout;
+    return silence.isHeartbeatDue()
+        || heartbeats.isDueForGateway(nowNs, monitored)
+        || heartbeats.isDueForSession(nowNs, heartbeatTimeoutNs, hasPendingMessages || monitored)
+        || (slowness.isMeasurementDue() && !heartbeats.isMeasuring());
   }
 
   private void sendHeartbeat(long nowNs) {
@@ -506,8 +519,7 @@ final class GatewayLink {
       return;
     }
     writeHeartbeat();
-    heartbeatSentAtNs = nowNs;
-    idleSinceNs = nowNs;
+    heartbeats.restartIntervals(nowNs);
     if (!awaitingFrame) {
       awaitingFrame = true;
       remainingResponseNs = heartbeatTimeoutNs;
@@ -523,7 +535,8 @@ final class GatewayLink {
     if (loggedOn) {
       loggedOffAtNs = resources.loop.getTimeNs();
     }
-    answeredHeartbeatCount = sentHeartbeatCount;
+    heartbeats.onDisconnect();
+    slowness.onDisconnect();
     loggedOn = false;
     drainReason = null;
     returning = false;
@@ -537,6 +550,7 @@ final class GatewayLink {
     private final Connection connection;
     private final int index;
     private boolean awaitsRenewal;
+    private long renewalStartNs;
     // Whether the handshake has ended or a frame has arrived, since it was opened or promoted.
     private boolean hasAnswered;
     private int silentTickCount;
@@ -550,6 +564,7 @@ final class GatewayLink {
     @Override
     public void onOpen(Connection source) {
       hasAnswered = true;
+      renewalStartNs = resources.loop.getTimeNs();
     }
 
     @Override
@@ -558,6 +573,7 @@ final class GatewayLink {
       // If this is an error instead of the answer, the close follows.
       if (awaitsRenewal) {
         awaitsRenewal = false;
+        activity.recordAnswer(renewalStartNs, resources.loop.getTimeNs());
         return;
       }
       // Any other frame before a logon is the error with which the gateway closes.

@@ -37,6 +37,11 @@ final class StandbyKeeper {
     remainingRenewalTicks = Math.max(0, remainingRenewalTicks - 1);
   }
 
+  /** Keeps a standby connection as if the session were busy now. */
+  void requestStandby() {
+    remainingBusyTicks = BUSY_TICKS;
+  }
+
   boolean isStandbyNeeded() {
     return remainingBusyTicks > 0 && remainingRetryTicks == 0;
   }

@@ -14,6 +14,12 @@
  * next gateway, so it logs on there without a TLS handshake. It replaces a lost one after 5 to 10
  * s.
  *
+ * <p>A session that awaits answers also leaves a gateway whose heartbeats take twice as long as
+ * those of the other gateways and 100 ms more, for 2 to 6 s. It awaits its outstanding results for
+ * up to 1 s, sends the rest again at a faster gateway, and stays away for 30 s. These times double
+ * with each further move within 10 minutes, up to 16 times. The timeouts and cancel-on-disconnect
+ * prevent such a move as they prevent a return.
+ *
  * <p>While a session is away from its preferred gateway, it tries a logon there every 5 to 10 s, on
  * a separate connection. At 1,000 requests/s it needs a second success 2 s later, and 2 s more for
  * each doubling of that rate. Then it awaits its outstanding results and reconnects there. New

@@ -2,12 +2,17 @@ package com.rivanne.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.OrderQuery;
+import com.rivanne.client.RivanneClient;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.status.GroupStatus;
 import com.rivanne.simulation.history.History;
 import com.rivanne.testkit.SimulatedHost;
+import com.rivanne.testkit.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +111,35 @@ class SlowNodeTest {
     repair.run();
     members.getLast().restartProcess();
     scenario.finishRun();
+  }
+
+  @Test
+  void shouldMoveTheSessionsOfASlowGateway() {
+    List<RivanneClient> clients =
+        Stream.generate(() -> scenario.connectClient(ClientOptions.DEFAULT)).limit(8).toList();
+    int gatewayId = scenario.cluster.getNodes(Role.GATEWAY).getFirst().getId();
+    Duration delay = Duration.ofMillis(150);
+    SimulatedNetwork network = scenario.run.simulator().getNetwork();
+
+    network.setAddedDelay(gatewayId, delay);
+    assertThat(timeQueries(clients)).isGreaterThan(delay);
+
+    long deadlineNs = scenario.run.getTimeNs() + FAULT_DURATION.toNanos();
+    while (timeQueries(clients).compareTo(delay) >= 0) {
+      assertThat(scenario.run.getTimeNs()).isLessThan(deadlineNs);
+    }
+    network.setAddedDelay(gatewayId, Duration.ZERO);
+    scenario.finishRun();
+  }
+
+  /** Returns the time until each client has the answer to one query. */
+  private Duration timeQueries(List<RivanneClient> clients) {
+    long startTimeNs = scenario.run.getTimeNs();
+    clients.stream()
+        .map(client -> client.queryOrders(OrderQuery.ofClientOrderId(1, "unused")))
+        .toList()
+        .forEach(scenario::awaitResult);
+    return Duration.ofNanos(scenario.run.getTimeNs() - startTimeNs);
   }
 
   private SimulatedNode findLeader(Role role) {

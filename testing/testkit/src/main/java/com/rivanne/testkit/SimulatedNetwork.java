@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
   private final Map<Route, Route> redirectedRoutes = new HashMap<>();
   private final Set<Channel> blockedChannels = new HashSet<>();
   private final Set<Integer> isolatedHostIds = new HashSet<>();
+  private final Map<Integer, Long> addedDelayNsByHostId = new HashMap<>();
   private final Set<Integer> lossyHostIds = new HashSet<>();
   private final List<Runnable> stalledDeliveries = new ArrayList<>();
   private long minDelayNs = TimeUnit.MICROSECONDS.toNanos(20);
@@ -58,6 +59,11 @@ public final class SimulatedNetwork {
     } else {
       lossyHostIds.remove(hostId);
     }
+  }
+
+  /** Adds {@code delay} to each frame that the host sends, as a queue on that host would. */
+  public void setAddedDelay(int hostId, Duration delay) {
+    addedDelayNsByHostId.put(hostId, delay.toNanos());
   }
 
   /** Stalls traffic in one direction. */
@@ -143,6 +149,10 @@ public final class SimulatedNetwork {
   long drawRetransmissionDelayNs(Route route) {
     boolean isLossy = lossyHostIds.contains(route.from()) || lossyHostIds.contains(route.to());
     return isLossy && random.nextInt(100) < LOSS_PERCENT ? RETRANSMISSION_TIMEOUT_NS : 0;
+  }
+
+  long getAddedDelayNs(Route route) {
+    return addedDelayNsByHostId.getOrDefault(route.from(), 0L);
   }
 
   long drawDelayNs() {

@@ -34,7 +34,11 @@ final class SimulatedPipe {
   /** Sends {@code frame}, header included. It never overtakes an earlier frame. */
   void sendFrame(byte[] frame, long delayNs) {
     unreadBytes += frame.length;
-    sendPacket(frame, delayNs + simulator.getNetwork().drawRetransmissionDelayNs(getRoute()));
+    sendPacket(
+        frame,
+        delayNs
+            + simulator.getNetwork().getAddedDelayNs(getRoute())
+            + simulator.getNetwork().drawRetransmissionDelayNs(getRoute()));
   }
 
   void sendEnd() {
