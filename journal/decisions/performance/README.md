@@ -21,6 +21,7 @@
 - [Running the peers under our method](peer-benchmarks.md)
 - [Polling loops, and the division of 32 CPUs](polling.md)
 - [One link for each pair of processes](shared-links.md)
+- [Turns that follow the path and the connection](adaptive-turns.md)
 - [Where the tail of a burst came from](stalls.md)
 - [What a write and a read cost, and how many to make](system-calls.md)
 - [From one million requests a second toward three](three-million.md)

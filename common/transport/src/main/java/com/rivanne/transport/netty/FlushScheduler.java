@@ -156,7 +156,9 @@ final class FlushScheduler<T> {
   /** Returns the shortest time from one iteration to the next, which is 0 unless writes wait. */
   long getMinIterationNs() {
     int waitingCount = clientConnections.size() + (isThrottled() ? nodeConnections.size() : 0);
-    return Math.min(waitingCount * writeIntervalNs, BURST_WRITE_COUNT / 4 * WRITE_INTERVAL_NS);
+    // A wake-up costs as much CPU time as several writes, and hardly matters within a round trip.
+    long maxSleepNs = Math.max(BURST_WRITE_COUNT / 4 * WRITE_INTERVAL_NS, roundTripNs / 4);
+    return Math.min(waitingCount * writeIntervalNs, maxSleepNs);
   }
 
   private long computeMaxRoundNs() {

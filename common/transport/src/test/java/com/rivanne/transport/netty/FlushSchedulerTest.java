@@ -108,6 +108,15 @@ class FlushSchedulerTest {
   }
 
   @Test
+  void shouldSleepAtMostAQuarterOfARoundTripAndOnlyWhileWritesWait() {
+    throttleScheduler(5);
+    assertThat(scheduler.getMinIterationNs()).isZero();
+
+    addConnections(PeerKind.CLIENT, 1000);
+    assertThat(scheduler.getMinIterationNs()).isEqualTo(500_000);
+  }
+
+  @Test
   void shouldKeepTheOrderOfArrivalOnOneHost() {
     scheduler.addConnection("quiet", PeerKind.CLIENT, 0);
     scheduler.addConnection("busy", PeerKind.CLIENT, 1);
