@@ -27,7 +27,6 @@ import java.util.function.Consumer;
 public final class NodeProcesses {
   private static final String MAIN_CLASS_NAME = "com.rivanne.cli.Main";
   private static final String PIN_LOOPS_OPTION = "--pin-loops";
-  private static final String SMALL_HEAP_OPTION = "-Xms48m";
   private static final Duration TERMINATE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -44,7 +43,7 @@ public final class NodeProcesses {
 
   /**
    * Returns a launcher of {@code nodes}. If their usual heaps do not fit the available memory, it
-   * starts them with small ones, because the kernel would otherwise kill the largest processes,
+   * starts them with smaller ones, because the kernel would otherwise kill the largest processes,
    * such as the matching nodes of another cluster.
    */
   NodeLauncher createLauncher(List<NodeConfig> nodes, Deployment deployment, PrintWriter progress)
@@ -53,17 +52,21 @@ public final class NodeProcesses {
     List<NodeConfig> localNodes = deployment.addLocalNodes(nodes);
     List<NodeConfig> stoppedNodes = nodes.stream().filter(node -> !isRunning(node.name())).toList();
     long availableBytes = Machine.readAvailableBytes();
-    int shardCount = deployment.config().getShardCount();
-    List<String> jvmOptions = new ArrayList<>();
-    if (!machine.canFitInitialHeaps(stoppedNodes, localNodes, shardCount, availableBytes)) {
+    double heapFactor =
+        machine.computeInitialHeapFactor(
+            stoppedNodes, localNodes, deployment.config(), availableBytes);
+    if (heapFactor < 1) {
       progress.printf(
           "warning: only %d MiB of memory is available, so the nodes start with small heaps, and pause when those grow%n",
           availableBytes >> 20);
-      jvmOptions.add(SMALL_HEAP_OPTION);
     }
     List<String> nodeOptions =
         machine.shouldPinLoops(localNodes) ? List.of(PIN_LOOPS_OPTION) : List.of();
-    return node -> startNode(node, deployment, jvmOptions, nodeOptions);
+    return node -> {
+      String heapOption =
+          machine.getInitialHeapOption(node, localNodes, deployment.config(), heapFactor);
+      return startNode(node, deployment, List.of(heapOption), nodeOptions);
+    };
   }
 
   /**

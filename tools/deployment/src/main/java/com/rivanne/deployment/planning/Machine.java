@@ -23,6 +23,7 @@ public record Machine(int coreCount, long memoryBytes) {
 
   private static final int MAX_EVENT_LOOP_COUNT = 8;
   private static final int MIN_HEAP_MIB = 256;
+  private static final int MIN_INITIAL_HEAP_MIB = 48;
   private static final int MIN_SCALED_HEAP_MIB = 128;
   private static final int MAX_INITIAL_HEAP_PERCENT = 80;
   private static final int FULL_SIZE_SHARD_COUNT = 64;
@@ -44,7 +45,6 @@ public record Machine(int coreCount, long memoryBytes) {
   // optimizing compiler would take the whole machine for minutes; see
   // journal/decisions/deployment/many-processes.md.
   private static final int MIN_OVERSUBSCRIBED_NODE_COUNT = 24;
-  private static final int OVERSUBSCRIBED_INITIAL_HEAP_MIB = 48;
 
   /** Returns the resources of this process, within its CPU affinity and container limits. */
   public static Machine detectResources() {
@@ -90,7 +90,7 @@ public record Machine(int coreCount, long memoryBytes) {
     if (isOversubscribed(node, localNodes)) {
       options.add("-XX:TieredStopAtLevel=1");
     }
-    options.add("-Xms" + getInitialHeapMib(node, localNodes, cluster.getShardCount()) + "m");
+    options.add(getInitialHeapOption(node, localNodes, cluster, 1));
     options.addAll(getCollectorOptions(node));
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     if (coreCount < localNodes.size()) {
@@ -100,19 +100,29 @@ public record Machine(int coreCount, long memoryBytes) {
   }
 
   /**
-   * Returns whether {@code availableBytes} holds the initial heaps of {@code startingNodes}, and
-   * their memory outside the heaps.
+   * Returns 1 if {@code availableBytes} holds the initial heaps of {@code startingNodes} and their
+   * memory outside the heaps. Otherwise returns the factor that reduces those heaps to half of it.
    */
-  public boolean canFitInitialHeaps(
+  public double computeInitialHeapFactor(
       List<NodeConfig> startingNodes,
       List<NodeConfig> localNodes,
-      int shardCount,
+      ClusterConfig cluster,
       long availableBytes) {
     long totalMib =
         startingNodes.stream()
-            .mapToLong(node -> getInitialHeapMib(node, localNodes, shardCount))
+            .mapToLong(node -> getInitialHeapMib(node, localNodes, cluster))
             .sum();
-    return totalMib <= (availableBytes >> 20) * MAX_INITIAL_HEAP_PERCENT / 100;
+    long availableMib = availableBytes >> 20;
+    return totalMib <= availableMib * MAX_INITIAL_HEAP_PERCENT / 100
+        ? 1
+        : (double) availableMib / 2 / (double) totalMib;
+  }
+
+  /** Returns the option for {@code factor} times the initial heap of {@code node}. */
+  public String getInitialHeapOption(
+      NodeConfig node, List<NodeConfig> localNodes, ClusterConfig cluster, double factor) {
+    long heapMib = (long) (factor * getInitialHeapMib(node, localNodes, cluster));
+    return "-Xms" + Math.max(MIN_INITIAL_HEAP_MIB, heapMib) + "m";
   }
 
   /**
@@ -143,21 +153,15 @@ public record Machine(int coreCount, long memoryBytes) {
   }
 
   /**
-   * The initial heap is touched at start, so that a burst does not wait for page faults. A large
-   * one makes pauses rare, and need not grow inside one.
+   * The initial heap is touched at start, so that a burst does not wait for page faults. A cluster
+   * of the full size starts with its maximum: a collection that copies a backlog into new pages
+   * touches them inside its pause, which then outlasts the election timeout.
    */
-  private int getInitialHeapMib(NodeConfig node, List<NodeConfig> localNodes, int shardCount) {
-    if (isOversubscribed(node, localNodes)) {
-      return OVERSUBSCRIBED_INITIAL_HEAP_MIB;
-    }
-    int heapMib = getMaxHeapMib(node, localNodes);
-    int fullInitialHeapMib =
-        switch (node.role()) {
-          case MATCHING -> Math.min(heapMib, 8 << 10);
-          case LEDGER -> heapMib / 2;
-          case GATEWAY -> heapMib * 2 / 3;
-        };
-    return scaleToShardCount(fullInitialHeapMib, shardCount);
+  private int getInitialHeapMib(
+      NodeConfig node, List<NodeConfig> localNodes, ClusterConfig cluster) {
+    return isOversubscribed(node, localNodes)
+        ? MIN_INITIAL_HEAP_MIB
+        : scaleToShardCount(getMaxHeapMib(node, localNodes), cluster.getShardCount());
   }
 
   private boolean isOversubscribed(NodeConfig node, List<NodeConfig> localNodes) {

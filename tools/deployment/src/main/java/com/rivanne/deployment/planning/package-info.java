@@ -13,9 +13,9 @@
  * </table>
  *
  * <p>A node gets 1 to 8 loops and at least 256 MiB, or 9 MiB for each of its shards. With 64
- * shards, a matching node touches up to 8 GiB of its heap at start, a gateway two thirds and a
- * ledger node half; with fewer shards, proportionally less. If the starting nodes would touch over
- * 80% of the host's available memory, as beside another cluster, {@code up} warns and starts them
- * with small heaps. Those grow under load, so do not load two clusters on one machine.
+ * shards, it touches all of its heap at start; with fewer, proportionally less. If the starting
+ * nodes would touch over 80% of the host's available memory, as beside another cluster, {@code up}
+ * warns and starts them with half of it. Those heaps grow under load, so do not load two clusters
+ * on one machine.
  */
 package com.rivanne.deployment.planning;

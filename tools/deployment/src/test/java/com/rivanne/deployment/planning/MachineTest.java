@@ -2,14 +2,18 @@ package com.rivanne.deployment.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MachineTest {
   private final Machine machine = new Machine(32, 128L << 30);
-  private final List<NodeConfig> nodes =
-      new ClusterPlan(64, 3, 2, 1, List.of()).createDeployment(machine).config().nodes();
+  private final ClusterConfig cluster =
+      new ClusterPlan(64, 3, 2, 1, List.of()).createDeployment(machine).config();
+  private final List<NodeConfig> nodes = cluster.nodes();
 
   @Test
   void shouldScaleOnlyTheInitialHeapDownWithTheShardCount() {
@@ -23,10 +27,38 @@ class MachineTest {
     var small = new Machine(8, 32L << 30);
     long bytesBesideCluster = 13L << 30;
 
-    assertThat(small.canFitInitialHeaps(nodes, nodes, 64, 30L << 30)).isTrue();
-    assertThat(small.canFitInitialHeaps(nodes, nodes, 64, bytesBesideCluster)).isFalse();
-    assertThat(small.canFitInitialHeaps(nodes.subList(0, 1), nodes, 64, bytesBesideCluster))
-        .isTrue();
+    assertThat(small.computeInitialHeapFactor(nodes, nodes, cluster, 30L << 30)).isOne();
+    assertThat(small.computeInitialHeapFactor(nodes, nodes, cluster, bytesBesideCluster))
+        .isLessThan(1);
+    assertThat(
+            small.computeInitialHeapFactor(nodes.subList(0, 1), nodes, cluster, bytesBesideCluster))
+        .isOne();
+  }
+
+  @Test
+  void shouldReduceInitialHeapsThatDoNotFitToHalfOfTheAvailableMemory() {
+    double factor = machine.computeInitialHeapFactor(nodes, nodes, cluster, 20L << 30);
+
+    int totalMib =
+        nodes.stream()
+            .map(node -> machine.getInitialHeapOption(node, nodes, cluster, factor))
+            .mapToInt(option -> findSizeMib(List.of(option), "-Xms"))
+            .sum();
+
+    assertThat(totalMib).isBetween((10 << 10) - nodes.size(), 10 << 10);
+  }
+
+  /** A heap that grows touches its new pages inside a pause. */
+  @ParameterizedTest
+  @ValueSource(longs = {16, 64, 128, 512})
+  void shouldFixEveryHeapOfAFullSizeCluster(long memoryGib) {
+    for (NodeConfig node : nodes) {
+      List<String> options = new Machine(32, memoryGib << 30).getJvmOptions(node, nodes, cluster);
+
+      assertThat(findSizeMib(options, "-Xms"))
+          .as(node.name())
+          .isEqualTo(findSizeMib(options, "-Xmx"));
+    }
   }
 
   /** A node with 64 shards uses 300 MiB after 2,000,000 requests, without any resting order. */
@@ -40,8 +72,12 @@ class MachineTest {
   }
 
   private int readSizeMib(Machine target, String prefix, int shardCount) {
-    var cluster = new ClusterPlan(shardCount, 3, 2, 1, List.of()).createDeployment(target).config();
-    return target.getJvmOptions(nodes.getFirst(), nodes, cluster).stream()
+    var config = new ClusterPlan(shardCount, 3, 2, 1, List.of()).createDeployment(target).config();
+    return findSizeMib(target.getJvmOptions(nodes.getFirst(), nodes, config), prefix);
+  }
+
+  private static int findSizeMib(List<String> options, String prefix) {
+    return options.stream()
         .filter(option -> option.startsWith(prefix))
         .mapToInt(option -> Integer.parseInt(option.replaceAll("\\D", "")))
         .findFirst()
