@@ -16,13 +16,11 @@ final class LocalFile implements StorageFile {
   private static final int MAX_TRANSFER_BYTES = 2 << 20;
   // A read of this size is efficient without read-ahead.
   private static final int MIN_PREFETCHED_BYTES = 128 << 10;
+  // Each transfer of a write-through file is a sync, so one must hold a whole batch of the log.
+  private static final int MAX_WRITE_THROUGH_BYTES = 6 << 20;
   // For direct I/O, JDK 25 discards that buffer without freeing it whenever it is not aligned.
   private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER =
-      ThreadLocal.withInitial(
-          () ->
-              Arena.ofAuto()
-                  .allocate(MAX_TRANSFER_BYTES, LocalDirectory.BLOCK_BYTES)
-                  .asByteBuffer());
+      ThreadLocal.withInitial(() -> allocateAlignedBuffer(MAX_TRANSFER_BYTES));
 
   private final Path path;
   private final FileChannel channel;
@@ -79,15 +77,16 @@ final class LocalFile implements StorageFile {
 
   @Override
   public void write(long position, byte[] source, int offset, int length) {
-    if (isWriteThrough) {
-      InjectedSyncDelay.delaySync();
-    }
     try {
       int writtenBytes = 0;
       while (writtenBytes < length) {
-        ByteBuffer heapChunk = wrapChunk(source, offset + writtenBytes, length - writtenBytes);
-        ByteBuffer chunk =
-            isWriteThrough ? ALIGNED_BUFFER.get().clear().put(heapChunk).flip() : heapChunk;
+        ByteBuffer chunk;
+        if (isWriteThrough) {
+          InjectedSyncDelay.delaySync();
+          chunk = copyAlignedChunk(source, offset + writtenBytes, length - writtenBytes);
+        } else {
+          chunk = wrapChunk(source, offset + writtenBytes, length - writtenBytes);
+        }
         long chunkPosition = position + writtenBytes;
         writtenBytes += SpaceRetry.runOperation(path, () -> channel.write(chunk, chunkPosition));
       }
@@ -137,6 +136,18 @@ final class LocalFile implements StorageFile {
     } catch (IOException e) {
       throw new StorageException("cannot close " + path, e);
     }
+  }
+
+  private static ByteBuffer copyAlignedChunk(byte[] bytes, int offset, int remainingBytes) {
+    int length = Math.min(remainingBytes, MAX_WRITE_THROUGH_BYTES);
+    if (length > ALIGNED_BUFFER.get().capacity()) {
+      ALIGNED_BUFFER.set(allocateAlignedBuffer(MAX_WRITE_THROUGH_BYTES));
+    }
+    return ALIGNED_BUFFER.get().clear().put(bytes, offset, length).flip();
+  }
+
+  private static ByteBuffer allocateAlignedBuffer(int byteCount) {
+    return Arena.ofAuto().allocate(byteCount, LocalDirectory.BLOCK_BYTES).asByteBuffer();
   }
 
   private static ByteBuffer wrapChunk(byte[] bytes, int offset, int remainingBytes) {

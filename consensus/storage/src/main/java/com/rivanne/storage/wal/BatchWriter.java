@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes records into batches and writes each with one write-through write. Batches are padded to
  * whole blocks, so no write touches a block with live data. Owned by the log's writer.
  *
- * <p>A batch takes no further submission once it holds 1 MiB. A failed write stops the node, after
+ * <p>A batch takes no further submission once it holds 4 MiB. A failed write stops the node, after
  * an attempt to erase the header of its batch.
  */
 final class BatchWriter implements AutoCloseable {

@@ -20,7 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * afterwards.
  */
 public final class WriteAheadLog implements AutoCloseable {
-  private static final int MAX_BATCH_BYTES = 1 << 20;
+  // One batch for each sync bounds the log's rate. At 3M requests/s this allows syncs of 100 ms.
+  private static final int MAX_BATCH_BYTES = 4 << 20;
 
   private final Executor writer;
   private final BatchWriter batchWriter;

@@ -52,6 +52,23 @@ class LocalDirectoryTest {
   }
 
   @Test
+  void shouldWriteThroughMoreThanItsBuffersHold() {
+    Directory directory = LocalDirectory.open(path);
+    byte[] contents = new byte[13 << 20];
+    new SplittableRandom(1).nextBytes(contents);
+    directory.createFile("file").close();
+
+    try (StorageFile file = directory.openWriteThroughFile("file")) {
+      file.write(0, contents, 0, 1 << 20);
+      file.write(1 << 20, contents, 1 << 20, 12 << 20);
+    }
+
+    try (StorageFile file = directory.openFile("file")) {
+      assertThat(file.readBytes(0, contents.length)).isEqualTo(contents);
+    }
+  }
+
+  @Test
   void shouldCreateNoSubdirectoryWhenOpenedForReading() {
     Directory files =
         LocalDirectory.openForReading(path).openSubdirectory("shard-0").openSubdirectory("files");

@@ -50,6 +50,22 @@ class WriteAheadLogTest {
     assertThat(disk.getOperationCount() - operationCount).as("one write and its sync").isEqualTo(2);
   }
 
+  /** 3M requests/s append 36 MB/s, and a disk with syncs of 100 ms must keep up with them. */
+  @Test
+  void shouldCommitATenthOfASecondOfTheBurstInOneWrite() {
+    restartWithConfig(new WalConfig(5 << 20, 10 << 20));
+    long operationCount = disk.getOperationCount();
+
+    for (int index = 1; index <= 120; index++) {
+      appender.appendEntry(1, index, 1, new byte[30_000]);
+      appender.submitRecords(() -> {});
+    }
+    tasks.remove().run();
+
+    assertThat(appender.getUnsyncedBytes()).isZero();
+    assertThat(disk.getOperationCount() - operationCount).as("one write and its sync").isEqualTo(2);
+  }
+
   @Test
   void shouldStoreEachPayloadAsItWasAppendedAlthoughBuffersAreReused() {
     byte[] array = new byte[3];
