@@ -56,10 +56,17 @@ final class CpuClaims {
     return (BitSet) ALLOWED_CPUS.clone();
   }
 
+  /** Returns those of {@code allowedCpus} that event loops may claim. */
+  static BitSet selectClaimableCpus(BitSet allowedCpus) {
+    BitSet cpus = new BitSet();
+    long count = (long) (allowedCpus.cardinality() * CLAIMABLE_SHARE);
+    allowedCpus.stream().limit(count).forEach(cpus::set);
+    return cpus;
+  }
+
   /** Claims up to {@code cpuCount} CPUs, and returns all that this process holds. */
   synchronized BitSet claimCpus(int cpuCount) throws IOException {
-    long claimableCount = (long) (ALLOWED_CPUS.cardinality() * CLAIMABLE_SHARE);
-    for (int cpu : ALLOWED_CPUS.stream().limit(claimableCount).toArray()) {
+    for (int cpu : selectClaimableCpus(ALLOWED_CPUS).stream().toArray()) {
       if (ownCpus.cardinality() < cpuCount) {
         tryClaimCpu(cpu);
       }

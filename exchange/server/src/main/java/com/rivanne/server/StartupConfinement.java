@@ -32,7 +32,8 @@ public final class StartupConfinement {
 
   /**
    * Returns the start of a command that runs a node's JVM, which touches its heap before any code
-   * of the node runs, on the CPUs that no process has claimed.
+   * of the node runs, on the CPUs that stopped nodes have vacated. If those are fewer than two or
+   * than the shared ones, it uses both kinds.
    */
   public static List<String> createJavaCommand(String javaPath) {
     try {
@@ -49,12 +50,16 @@ public final class StartupConfinement {
       return List.of(javaPath);
     }
     String option = "-D" + CpuClaims.ALLOWED_CPUS_PROPERTY + "=" + formatCpus(allowedCpus);
-    return List.of("taskset", "--cpu-list", formatCpus(unclaimedCpus), javaPath, option);
+    BitSet vacantCpus = CpuClaims.selectClaimableCpus(allowedCpus);
+    vacantCpus.and(unclaimedCpus);
+    int minVacantCount = Math.max(MIN_OWN_CPU_COUNT, Math.ceilDiv(unclaimedCpus.cardinality(), 2));
+    BitSet cpus = vacantCpus.cardinality() >= minVacantCount ? vacantCpus : unclaimedCpus;
+    return List.of("taskset", "--cpu-list", formatCpus(cpus), javaPath, option);
   }
 
   /**
-   * Confines this process if another has claimed CPUs. With fewer than two CPUs of its own, it also
-   * uses the shared ones.
+   * Confines this process if another has claimed CPUs. With fewer than two CPUs of its own, it
+   * stays on those that {@link #createJavaCommand} chose, or else uses the shared ones too.
    */
   static StartupConfinement confineProcess(int loopCount) {
     try {
@@ -65,7 +70,11 @@ public final class StartupConfinement {
       }
       BitSet ownCpus = claims.claimCpus(LoopPinning.canPinLoops(loopCount) ? loopCount : 0);
       releasedCpus.or(ownCpus);
-      setProcessCpus(ownCpus.cardinality() >= MIN_OWN_CPU_COUNT ? ownCpus : releasedCpus);
+      if (ownCpus.cardinality() >= MIN_OWN_CPU_COUNT) {
+        setProcessCpus(ownCpus);
+      } else if (System.getProperty(CpuClaims.ALLOWED_CPUS_PROPERTY) == null) {
+        setProcessCpus(releasedCpus);
+      }
       return new StartupConfinement(releasedCpus);
     } catch (IOException e) {
       LoggerFactory.getLogger(StartupConfinement.class).warn("Cannot assign CPUs to threads", e);
