@@ -34,8 +34,8 @@ final class Workers {
       lookupWorkers.add(replica.createWorker("history-lookup", WorkerKind.FOREGROUND));
     }
     queryWorker = replica.createWorker("history-query", WorkerKind.BACKGROUND);
-    reportWorker = replica.createWorker("history-reports", WorkerKind.BACKGROUND);
-    operatorWorker = replica.createWorker("history-operator", WorkerKind.BACKGROUND);
+    reportWorker = replica.createWorker("history-reports", WorkerKind.SCAN);
+    operatorWorker = replica.createWorker("history-operator", WorkerKind.SCAN);
     mergeWorker = replica.createWorker("history-merge", WorkerKind.BACKGROUND);
   }
 

@@ -1,6 +1,7 @@
 package com.rivanne.server;
 
 import com.rivanne.transport.EventLoop;
+import com.rivanne.transport.netty.RunQueueTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -124,7 +125,7 @@ public final class LoopPinning {
     urgentRunQueueNs =
         namesByThreadId.entrySet().stream()
             .filter(thread -> isUrgent(thread.getValue()))
-            .mapToLong(thread -> ProcessThreads.readRunQueueNs(thread.getKey()))
+            .mapToLong(thread -> RunQueueTime.readThreadNs(thread.getKey()))
             .sum();
     urgentCpus = (BitSet) unclaimedCpus.clone();
     if (urgentRunQueueNs - previousRunQueueNs > UPDATE_INTERVAL.toNanos()) {

@@ -19,18 +19,8 @@ final class ProcessThreads {
 
   /** Returns an empty name for a thread that has ended. */
   static String readName(int threadId) {
-    return readFile(threadId, "comm");
-  }
-
-  /** Returns the total time for which a thread has waited for a CPU, or 0 if that is unknown. */
-  static long readRunQueueNs(int threadId) {
-    String[] fields = readFile(threadId, "schedstat").split(" ", -1);
-    return fields.length > 1 ? Long.parseLong(fields[1]) : 0;
-  }
-
-  private static String readFile(int threadId, String fileName) {
     try {
-      return Files.readString(DIRECTORY.toPath().resolve(Integer.toString(threadId), fileName));
+      return Files.readString(DIRECTORY.toPath().resolve(Integer.toString(threadId), "comm"));
     } catch (IOException _) {
       return "";
     }

@@ -47,7 +47,7 @@ final class SimulatedWorker implements Executor {
         switch (kind) {
           case FOREGROUND -> 300;
           case DEDICATED -> 1000;
-          case BACKGROUND -> 2000;
+          case BACKGROUND, SCAN -> 2000;
         };
     simulator.schedule(
         random.nextLong(MIN_TASK_DURATION_NS, TimeUnit.MICROSECONDS.toNanos(maxDurationUs))

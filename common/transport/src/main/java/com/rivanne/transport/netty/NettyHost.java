@@ -41,6 +41,7 @@ public final class NettyHost implements Host, AutoCloseable {
   private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
   private final Executor foregroundPool;
   private final Executor backgroundPool;
+  private final Executor scanPool;
   private final LiveHeapMonitor heapMonitor;
   private final InetSocketAddress nodeAddress;
   private final @Nullable InetSocketAddress clientAddress;
@@ -71,6 +72,12 @@ public final class NettyHost implements Host, AutoCloseable {
     int poolThreadCount = Math.max(MIN_POOL_THREAD_COUNT, 2 * settings.eventLoopCount());
     foregroundPool = createPool("foreground", poolThreadCount);
     backgroundPool = createPool("background", poolThreadCount);
+    scanPool =
+        new SpareCapacityExecutor(
+            createPool("scan", poolThreadCount),
+            poolThreadCount,
+            System::nanoTime,
+            RunQueueTime::readCurrentThreadNs);
     heapMonitor =
         new LiveHeapMonitor(
             createWorker("heap-monitor", WorkerKind.DEDICATED), new LiveHeapMonitor.JvmHeap());
@@ -140,6 +147,7 @@ public final class NettyHost implements Host, AutoCloseable {
           case DEDICATED -> createPool(name, 1);
           case FOREGROUND -> foregroundPool;
           case BACKGROUND -> backgroundPool;
+          case SCAN -> scanPool;
         };
     return new SerialExecutor(pool, failureHandler);
   }

@@ -74,6 +74,22 @@ class NettyHostTest extends HostFixture {
   }
 
   @Test
+  void shouldRunBackgroundTasksWhileEveryShardHasAScan() throws Exception {
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    try {
+      for (int shard = 0; shard < 64; shard++) {
+        server.createWorker("reader", WorkerKind.SCAN).execute(written::join);
+      }
+
+      server.createWorker("writer", WorkerKind.BACKGROUND).execute(() -> written.complete(true));
+
+      assertThat(written.get(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      written.complete(false);
+    }
+  }
+
+  @Test
   void shouldSpreadClientsOverLoops() throws Exception {
     for (int index = 0; index < 2; index++) {
       byte[] loopIndex = {(byte) index};

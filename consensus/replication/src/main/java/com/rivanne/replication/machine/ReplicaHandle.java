@@ -244,7 +244,8 @@ public final class ReplicaHandle implements Replica {
 
   @Override
   public Executor createWorker(String name, WorkerKind kind) {
-    int factor = kind == WorkerKind.BACKGROUND ? BULK_STALL_TIMEOUT_FACTOR : 1;
+    boolean isBulk = kind == WorkerKind.BACKGROUND || kind == WorkerKind.SCAN;
+    int factor = isBulk ? BULK_STALL_TIMEOUT_FACTOR : 1;
     return workers.createWorker(name, kind, factor * getStallTimeoutNs());
   }
 
