@@ -56,6 +56,7 @@ final class RequestTable {
   static final Field WAS_UNKNOWN = new Field(4, 53, 1);
 
   private static final int RECORD_WORDS = 8;
+  static final int RECORD_BYTES = RECORD_WORDS * Long.BYTES;
 
   private long[] words;
   private int slotMask;

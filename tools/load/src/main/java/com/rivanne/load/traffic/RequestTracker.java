@@ -52,6 +52,11 @@ public final class RequestTracker {
   private static final int SCANNED_SLOT_COUNT = 256;
   private static final int MIN_CAPACITY = 1 << 14;
   private static final int MAX_INITIAL_CAPACITY = 1 << 23;
+  private static final double MAX_REPORT_DELAY_S = 10;
+  // Of the requests during that delay, if a third of the sessions have it.
+  private static final double RETAINED_SHARE = 0.45;
+  // Rounding up to a power of two can double the tables' share of the heap.
+  private static final int HEAP_DIVISOR = 8;
 
   // The generator never reuses an ID or names an unsent one, and the client keeps the send order.
   private static final Set<Reason> IMPOSSIBLE_REASONS =
@@ -75,6 +80,8 @@ public final class RequestTracker {
   private int freeCounterIndex;
   private int freeCounterCount;
   private long scannedCounter;
+  // The part of the table's capacity that bounds the backlog. The rest is for late reports.
+  private int usedCapacity;
   private int sampleCapacity;
   private int pendingCount;
   // Of the pending attempts, those that are the first of their request.
@@ -87,7 +94,8 @@ public final class RequestTracker {
     firmOptions = plan.getFirmOptions();
     tickSizes = referenceData.getInstruments().stream().mapToLong(Instrument::tickSize).toArray();
     keys = new RequestKeys(plan.getHighestFirm());
-    table = new RequestTable(estimateCapacity(plan, firms));
+    table = new RequestTable(estimateTableCapacity(plan, firms, Runtime.getRuntime().maxMemory()));
+    usedCapacity = estimateUsedCapacity(plan, firms);
     openOrders = new OpenOrders(table, referenceData.getShardCount());
     pendingCountByShard = new int[referenceData.getShardCount()];
     restingOrders = new RestingOrders(table);
@@ -297,11 +305,14 @@ public final class RequestTracker {
     int trackedCount = openOrders.getOrderCount() + pendingCount + sampleCapacity;
     peakTrackedCount = Math.max(peakTrackedCount, trackedCount);
     // A pending order is also an open one.
-    while (trackedCount - 2 * backlogCount > table.getCapacity() / 2) {
+    while (trackedCount - 2 * backlogCount > usedCapacity / 2) {
+      usedCapacity *= 2;
+    }
+    while (usedCapacity > table.getCapacity()) {
       table.doubleCapacity();
       restingOrders.onCapacityDoubled();
     }
-    return (table.getCapacity() / 4 * 3 - trackedCount) / 2;
+    return (usedCapacity / 4 * 3 - trackedCount) / 2;
   }
 
   /** Returns the slot of an order to cancel or replace, or {@code NO_SLOT} if there is none. */
@@ -465,19 +476,34 @@ public final class RequestTracker {
   }
 
   /**
-   * Allows twice for the filled books and for 0.6 s of the burst's requests, since growing the
-   * table would delay scheduled requests.
+   * Also allows for the ended orders that late reports keep open, within a share of {@code
+   * maxHeapBytes}. Growing the table would delay scheduled requests, and growing the heap for it
+   * would stop every event loop for seconds.
    */
-  private static int estimateCapacity(TrafficPlan plan, FirmSet firms) {
-    PhasePlan filling = plan.getPhases().getFirst();
-    PhasePlan burst = plan.getPhases().get(plan.getBurstIndex());
+  static int estimateTableCapacity(TrafficPlan plan, FirmSet firms, long maxHeapBytes) {
+    long maxVenueCapacity = maxHeapBytes / HEAP_DIVISOR / RequestTable.RECORD_BYTES;
+    return Math.max(
+        estimateUsedCapacity(plan, firms),
+        estimateCapacity(plan, firms, MAX_REPORT_DELAY_S * RETAINED_SHARE, maxVenueCapacity));
+  }
+
+  private static int estimateUsedCapacity(TrafficPlan plan, FirmSet firms) {
     // A gateway starts to refuse only once a queue has grown for a second.
     double pendingS = plan.getFirmOptions().dropRefusedRequests() ? 2.4 : 0.6;
+    return estimateCapacity(plan, firms, pendingS, Long.MAX_VALUE);
+  }
+
+  /** Allows twice for the filled books and for {@code burstS} of the burst's requests. */
+  private static int estimateCapacity(
+      TrafficPlan plan, FirmSet firms, double burstS, long maxVenueCapacity) {
+    PhasePlan filling = plan.getPhases().getFirst();
+    PhasePlan burst = plan.getPhases().get(plan.getBurstIndex());
     double venueCount =
-        filling.getRate() * filling.getPhase().durationS() + pendingS * burst.getRate();
+        filling.getRate() * filling.getPhase().durationS() + burstS * burst.getRate();
     // A storm's requests count once as samples and once as pending.
     venueCount += 2.0 * burst.getPhase().flow().retries().stormSize();
-    long count = (long) (2 * venueCount * burst.sumRequestShares(firms));
+    double venueCapacity = Math.min(2 * venueCount, (double) maxVenueCapacity);
+    long count = (long) (venueCapacity * burst.sumRequestShares(firms));
     return BitUtil.findNextPositivePowerOfTwo(
         Math.clamp(count, MIN_CAPACITY, MAX_INITIAL_CAPACITY));
   }

@@ -67,6 +67,16 @@ class TrafficPlanTest {
     }
   }
 
+  /** A table grows once it is half full, and 10 s of late reports keep 13M orders open. */
+  @Test
+  void shouldSizeTheRequestTablesForLateReportsWithinAQuarterOfTheHeap() {
+    TrafficPlan plan = createPlan("open", 1);
+
+    assertThat(sumTableCapacities(plan, 30L << 30) / 2).isGreaterThan(13_000_000 + 1_000_000);
+    assertThat(sumTableCapacities(plan, 4L << 30) * RequestTable.RECORD_BYTES)
+        .isLessThanOrEqualTo(1L << 30);
+  }
+
   @Test
   void shouldKeepTheMeanRateWithMicrobursts() {
     ArrivalSchedule schedule =
@@ -105,6 +115,13 @@ class TrafficPlanTest {
 
     assertThat(ids).doesNotHaveDuplicates();
     assertThat(ids.equals(ids.stream().sorted().toList())).isEqualTo(isRising);
+  }
+
+  private static long sumTableCapacities(TrafficPlan plan, long maxHeapBytes) {
+    return plan.assignFirms(256, 5).stream()
+        .map(sets -> FirmSet.of(sets.stream().flatMapToInt(FirmSet::streamFirms).toArray()))
+        .mapToLong(firms -> RequestTracker.estimateTableCapacity(plan, firms, maxHeapBytes))
+        .sum();
   }
 
   private static TrafficPlan createPlan(String workloadName, long seed) {
