@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import com.rivanne.replicationapi.DiskCondition;
 import com.rivanne.storage.StorageException;
 import com.rivanne.transport.WorkerKind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ class DiskHealthTest {
   private final ListCluster cluster = new ListCluster();
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"DEDICATED", "FOREGROUND", "BACKGROUND"})
   void shouldHandOverLeadershipWhileWorkersAreStalled(WorkerKind kind) {
     cluster.hosts[0].stallWorkers(kind);
     cluster.commitValues(1);
@@ -29,6 +30,36 @@ class DiskHealthTest {
 
     cluster.assertReplicasConverge();
     assertThat(cluster.findLeaderIds()).containsExactly(0);
+  }
+
+  @Test
+  void shouldHandOverLeadershipOnlyLongAfterAScanHasStalled() {
+    cluster.hosts[0].stallWorkers(WorkerKind.SCAN);
+    cluster.machines[0].replica.createWorker("reader", WorkerKind.SCAN).execute(() -> {});
+    cluster.runUntilStable();
+    assertThat(cluster.findLeaderIds()).containsExactly(0);
+
+    cluster.runUntil(() -> cluster.getStatus(0).disk() == DiskCondition.STALLED);
+    cluster.runUntilStable();
+
+    assertThat(cluster.findLeaderIds()).hasSize(1).doesNotContain(0);
+  }
+
+  /** The leader's writes exceed the election timeout, and its followers' only almost. */
+  @Test
+  void shouldKeepTheLeaderWhileASharedDiskDelaysEveryLog() {
+    long term = cluster.machines[0].replica.getTerm();
+    cluster.hosts[0].setSyncDelay(Duration.ofMillis(280));
+    cluster.hosts[1].setSyncDelay(Duration.ofMillis(190));
+    cluster.hosts[2].setSyncDelay(Duration.ofMillis(190));
+
+    List<DiskCondition> conditions = proposeSteadily(90);
+    cluster.hosts[0].setSyncDelay(Duration.ZERO);
+    conditions.addAll(proposeSteadily(50));
+    cluster.runUntilStable();
+
+    assertThat(conditions).contains(DiskCondition.STALLED);
+    assertThat(cluster.machines[0].replica.getTerm()).isEqualTo(term);
   }
 
   @Test
@@ -196,5 +227,17 @@ class DiskHealthTest {
     cluster.startNode(1);
 
     cluster.assertReplicasConverge();
+  }
+
+  /** Proposes on node 0 every 10 ms, and returns the condition of its disk after each proposal. */
+  private List<DiskCondition> proposeSteadily(int count) {
+    List<DiskCondition> conditions = new ArrayList<>();
+    for (int value = 0; value < count; value++) {
+      byte[] payload = ListMachine.encodeValue(value);
+      cluster.callOnLoop(0, () -> cluster.machines[0].replica.proposeEntry(payload));
+      cluster.simulator.runFor(Duration.ofMillis(10));
+      conditions.add(cluster.getStatus(0).disk());
+    }
+    return conditions;
   }
 }

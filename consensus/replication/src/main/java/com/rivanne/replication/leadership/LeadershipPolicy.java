@@ -21,7 +21,8 @@ import java.util.concurrent.TimeUnit;
  *       electable followers answers heartbeats<td>Resign, and do not campaign until entries commit
  *       again
  *   <tr><td>The replica is stopping or behind, or its disk is not healthy<td>Transfer to the best
- *       successor, or else to any electable follower
+ *       successor, or else to any electable follower. For 2 election timeouts, at least 1 s, that
+ *       needs a follower whose syncs keep up, because all may share one overloaded disk
  *   <tr><td>The node is slow, and a successor's is not<td>Transfer to the best successor
  *   <tr><td>A successor has had higher connectivity for 400 ms, or 2 s in the ledger<td>Transfer
  *       to the best successor
@@ -79,6 +80,9 @@ public final class LeadershipPolicy {
   private final String groupName;
   private final SustainedCondition leaderless;
   private final SustainedCondition commitStalled;
+  private final SustainedCondition longUnhealthy;
+  // At two checks in a row, a follower has synced all that the log held at the check before.
+  private final SustainedCondition promptFollower = new SustainedCondition(CHECK_INTERVAL_MS);
   private final SustainedCondition betterConnectedSuccessor;
   private final SustainedCondition preferredSuccessor;
   private int preferredLeaderId = RaftReplica.NO_LEADER;
@@ -86,6 +90,8 @@ public final class LeadershipPolicy {
   private int connectivity;
   private int coldCheckCount;
   private long previousCommitIndex;
+  private long previousLastIndex;
+  private long loggedTerm;
   // Set from a resignation until entries commit again. Its longer log would win the election.
   private boolean resigned;
 
@@ -96,10 +102,10 @@ public final class LeadershipPolicy {
     coldCheckCount = raft.getTerm() > 0 ? COLD_PERIOD_MS / CHECK_INTERVAL_MS : 0;
     long electionTimeoutMs = TimeUnit.NANOSECONDS.toMillis(electionTimeoutNs);
     leaderless = new SustainedCondition(electionTimeoutMs);
-    commitStalled =
-        new SustainedCondition(
-            Math.max(
-                MIN_COMMIT_TIMEOUT_MS, COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS * electionTimeoutMs));
+    long commitTimeoutMs =
+        Math.max(MIN_COMMIT_TIMEOUT_MS, COMMIT_TIMEOUT_IN_ELECTION_TIMEOUTS * electionTimeoutMs);
+    commitStalled = new SustainedCondition(commitTimeoutMs);
+    longUnhealthy = new SustainedCondition(commitTimeoutMs);
     betterConnectedSuccessor = new SustainedCondition(policy.connectivityDelayMs());
     preferredSuccessor =
         new SustainedCondition(PREFERENCE_DELAY_IN_ELECTION_TIMEOUTS * electionTimeoutMs);
@@ -115,6 +121,7 @@ public final class LeadershipPolicy {
 
     resigned &= raft.getCommitIndex() == previousCommitIndex;
     previousCommitIndex = raft.getCommitIndex();
+    previousLastIndex = raft.getLastIndex();
     // An unfit replica may have the only log that can win. It leads until it can hand over.
     boolean leaderOverdue = leaderless.recordCheck(raft.getLeaderId() == RaftReplica.NO_LEADER);
     // A candidate has already deposed the leader, and its voters wait for an election timeout.
@@ -144,6 +151,10 @@ public final class LeadershipPolicy {
     List<FollowerStatus> successors = candidates.stream().filter(this::isSuccessor).toList();
     Optional<FollowerStatus> best = findBest(successors);
     boolean mustResign = checkCommitStall(candidates);
+    boolean transferOverdue = longUnhealthy.recordCheck(!local.healthy());
+    boolean hasPromptFollower =
+        promptFollower.recordCheck(
+            candidates.stream().anyMatch(follower -> follower.matchIndex() >= previousLastIndex));
     boolean hasBetterSuccessor = best.isPresent() && best.get().connectivity() > connectivity;
     boolean betterConnected = betterConnectedSuccessor.recordCheck(hasBetterSuccessor);
     boolean preferredReady =
@@ -159,16 +170,15 @@ public final class LeadershipPolicy {
       raft.stepDown();
     } else if (!local.healthy()) {
       best.or(() -> candidates.stream().max(Comparator.comparingLong(FollowerStatus::matchIndex)))
-          .ifPresent(this::transferLeadership);
+          .filter(_ -> hasPromptFollower || transferOverdue)
+          .ifPresent(follower -> giveUpLeadership(follower, "unhealthy"));
     } else if (local.slow() && hasBetterSuccessor) {
-      transferLeadership(best.orElseThrow());
+      giveUpLeadership(best.orElseThrow(), "slow");
     } else if (betterConnected) {
-      FollowerStatus successor = best.orElseThrow();
-      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent("group", groupName, "cause", "lower_connectivity");
       betterConnectedSuccessor.reset();
-      transferLeadership(successor);
+      giveUpLeadership(best.orElseThrow(), "lower_connectivity");
     } else if (local.newLeader() && !local.loopCaughtUp()) {
-      best.ifPresent(this::transferLeadership);
+      best.ifPresent(follower -> giveUpLeadership(follower, "loop_backlog"));
     } else if (preferredReady) {
       preferredSuccessor.reset();
       requestLeader(preferredLeaderId);
@@ -197,6 +207,15 @@ public final class LeadershipPolicy {
         && follower.matchIndex() >= previousCommitIndex
         && follower.connectivity() >= connectivity
         && raft.getMembership().target().nodeIds().contains(follower.nodeId());
+  }
+
+  /** Logs the cause once in a term, since a transfer is requested at each check until it ends. */
+  private void giveUpLeadership(FollowerStatus target, String cause) {
+    if (loggedTerm != raft.getTerm()) {
+      loggedTerm = raft.getTerm();
+      NodeEvent.LEADERSHIP_GIVEN_UP.logEvent("group", groupName, "cause", cause);
+    }
+    transferLeadership(target);
   }
 
   private void transferLeadership(FollowerStatus target) {
