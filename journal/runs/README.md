@@ -22,6 +22,7 @@
 - [After its stages were reworked](order-path-stages.md)
 - [After drafts and the fixes for overload](order-path-drafts.md)
 - [Where the time goes on one machine](where-the-time-goes.md)
+- [A zone's loss and return at 3M/s on one machine](zone-loss-and-return.md)
 - [On separate machines](separate-machines.md)
 - [Turns to write on separate machines](write-turns.md)
 - [The figures that release 0.4.0 replaced](figures-before-0.4.0.md)

@@ -14,3 +14,4 @@
 - [A dead boot without a reservation superseded the only process](unreserved-boot.md)
 - [A wiped voter was `up` without its shard](voter-without-replica.md)
 - [A deposed leader answered a read under its successor's term](read-after-its-term.md)
+- [Leaders moved in a circle while a shared disk was saturated](leaders-leave-a-shared-disk.md)

@@ -25,3 +25,4 @@
 - [`up NODE` timed out for a shard's only replica](up-of-a-sole-replica.md)
 - [`up NODE` on another machine started a second process and reported success](up-on-another-machine.md)
 - [Each rack of an earlier cluster counted as a zone](zone-labels-with-a-rack.md)
+- [The heaps of `up` grew inside pauses of 3 s](heap-growth-in-a-pause.md)

@@ -14,3 +14,4 @@
 - [One query blocked the matching loops](query-without-an-instrument.md)
 - [Around a day's close, a backlogged shard ran its searches one at a time](serial-searches-after-a-close.md)
 - [Three wrong answers of queries](wrong-query-answers.md)
+- [One reader's scans kept a burst from catching up](scans-starve-writers.md)

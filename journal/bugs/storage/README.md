@@ -32,3 +32,4 @@
 - [A replica that moved away left `snapshot.unowned` behind](unowned-snapshot-after-a-move.md)
 - [An intact log was set aside after a failed sync and a later power loss](unsynced-segment-length.md)
 - [A payload read as a WAL batch header](wal-payload-as-header.md)
+- [A log with syncs of 50 ms could not follow the burst](batch-limits-a-slow-log.md)

@@ -7,3 +7,4 @@
 - [Two stalls and one exit remain unexplained](unexplained-stalls-and-exit.md)
 - [A subscriber seemed to miss a fill in `CreditFaultTest`](credit-fault-test-missed-a-fill.md)
 - [The range check ignored busts in the closing price](closing-price-after-busts.md)
+- [`load` paused for seconds when one session's reports were late](load-pauses-for-late-reports.md)

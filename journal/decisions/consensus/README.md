@@ -13,3 +13,4 @@
 - [Leadership leaves a slow node](slow-nodes.md)
 - [Recovery while a replica is down](unattended-recovery.md)
 - [A restart at the peak](restart-at-peak.md)
+- [A return takes only spare capacity](spare-capacity.md)
