@@ -20,5 +20,10 @@
       <groupId>org.quickfixj</groupId>
       <artifactId>quickfixj-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.rivanne</groupId>
+      <artifactId>rivanne-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -99,6 +99,22 @@ class FixDisconnectTest extends FixScenario {
   }
 
   @Test
+  void shouldCancelHeldOrderThatFollowsTheGracePeriod() {
+    initiator.logOn(buyer.getGateway(), "7002=1");
+    initiator.exchangeMessage(ORDER + "a");
+    for (int index = 0; index < BURST_SIZE; index++) {
+      initiator.sendMessage("35=H|11=a|55=SIM0|54=1");
+    }
+    initiator.sendMessage(ORDER + "held");
+    initiator.closeSocket();
+    waitUntil(() -> buyer.received.size() >= 3);
+
+    run.simulator().runFor(MAX_CANCELLATION_DELAY);
+
+    assertThat(listExecTypes()).containsExactly("0", "4", "0", "4");
+  }
+
+  @Test
   void shouldAskAgainForRequestsThatNoShardTook() {
     SimulatedNode gateway = buyer.getGateway();
     initiator.logOn(gateway);
