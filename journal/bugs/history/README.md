@@ -10,6 +10,7 @@
 - [One firm's query held up all others on its shard](long-replace-chains.md)
 - [A misdirected write in an index file](misdirected-index-write.md)
 - [A misplaced page of the ID index passed after a restart](misplaced-index-pages.md)
+- [New IDs between a firm's rising ones each needed a search](searches-for-new-ids.md)
 - [Queries that could end a gateway](query-bounds.md)
 - [One query blocked the matching loops](query-without-an-instrument.md)
 - [Around a day's close, a backlogged shard ran its searches one at a time](serial-searches-after-a-close.md)

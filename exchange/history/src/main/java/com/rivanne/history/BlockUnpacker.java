@@ -76,6 +76,21 @@ final class BlockUnpacker implements EventDecoder.Body {
     }
   }
 
+  /** See {@link EventDecoder#visitKeys}. */
+  static void visitKeys(ByteReader block, long firstSequence, EventDecoder.KeyVisitor visitor) {
+    BlockUnpacker finder = FINDERS.get();
+    HeadReader heads = finder.heads;
+    heads.readKeys(block);
+    heads.readColumns(block, firstSequence);
+    for (int head = 0; head < heads.getHeadCount(); head++) {
+      int firm = heads.keys.getFirm(head);
+      if (visitor.mightSelectFirm(firm)) {
+        heads.keys.loadId(head, finder.soughtId);
+        visitor.visitKey(firm, heads.getInstrumentId(head), finder.soughtId);
+      }
+    }
+  }
+
   private boolean findHeads(ByteReader block, int firm, Predicate<ClientOrderId> condition) {
     IntArrayList firmHeads = heads.keys.readFirmKeys(block, firm);
     foundHeads.clear();

@@ -33,6 +33,7 @@ final class DuplicateDetector {
   private final RecentResults recentResults;
   private final EndedIdCache endedIds;
   private final UnusedIdFilter unusedIds;
+  private final RisingIdFilter risingIdFilter;
   private final CancelledBlocks cancelledBlocks = new CancelledBlocks();
 
   private final OrderRequest undatedRequest = new OrderRequest();
@@ -57,7 +58,12 @@ final class DuplicateDetector {
   }
 
   DuplicateDetector(
-      int shard, HistoryConfig config, EventLog log, HistoryKeys keys, IdSearches searches) {
+      int shard,
+      HistoryConfig config,
+      Workers workers,
+      EventLog log,
+      HistoryKeys keys,
+      IdSearches searches) {
     this.shard = shard;
     this.maxPrefetchCount = config.maxPrefetchCount();
     this.log = log;
@@ -71,6 +77,8 @@ final class DuplicateDetector {
             keys::captureHighestIds,
             searches.getCache().getUnusedIdBudget(),
             8 * config.getCachedSequenceCount());
+    this.risingIdFilter =
+        new RisingIdFilter(config, workers, log, keys, searches.getCache().getUnusedIdBudget());
     this.endedIds =
         new EndedIdCache(
             getHasher(),
@@ -88,6 +96,7 @@ final class DuplicateDetector {
     searches.setCache(cache);
     endedIds.setBudget(cache.getEndedIdBudget());
     unusedIds.setBudget(cache.getUnusedIdBudget());
+    risingIdFilter.setBudget(cache.getUnusedIdBudget());
   }
 
   /** Notes that this replica admits requests, and so needs the IDs of the orders that end. */
@@ -100,16 +109,19 @@ final class DuplicateDetector {
   void setTime(long timeUs) {
     endedIds.setTime(timeUs);
     unusedIds.setTime(timeUs);
+    risingIdFilter.setTime(timeUs);
   }
 
   void trimCaches() {
     endedIds.trimGenerations();
     unusedIds.trimGenerations();
+    risingIdFilter.trimFilters();
   }
 
   void disableCaches() {
     endedIds.disable();
     unusedIds.disable();
+    risingIdFilter.disable();
   }
 
   InstrumentIdBounds getInstrumentIdBounds() {
@@ -131,6 +143,7 @@ final class DuplicateDetector {
   void setDayEnds(DayEnds value) {
     dayEnds = value;
     searches.setDayEnds(value);
+    risingIdFilter.setDayEnds(value);
     recentResults.clear();
     disableCaches();
   }
@@ -168,6 +181,7 @@ final class DuplicateDetector {
     instrumentIdBounds.addId(request, id);
     keys.addOwnId(request.getFirm(), request.getInstrumentId(), id);
     unusedIds.addId(request, id);
+    risingIdFilter.addOwnId(request);
     releaseSearches(request, id);
     // A client that does not wait for the rejection of a replace will name its ID next.
     if (endedIds.isEnabled() && request.getAction() == Action.REPLACE) {
@@ -364,8 +378,11 @@ final class DuplicateDetector {
 
   /** As {@link #mightBeUsed}, for an ID that the index does not list under its current hash. */
   boolean mightBeUnlisted(OrderRequest request, ClientOrderId id) {
-    return (isInUnindexedRange(request, id) && !unusedIds.excludesId(request, id))
-        || mightHaveUnkeyedEntry(request, id, dayEnds.getFirstBlock(request, id));
+    long firstBlock = dayEnds.getFirstBlock(request, id);
+    return (isInUnindexedRange(request, id)
+            && !risingIdFilter.excludesId(request, id, firstBlock)
+            && !unusedIds.excludesId(request, id))
+        || mightHaveUnkeyedEntry(request, id, firstBlock);
   }
 
   private boolean isInUnindexedRange(OrderRequest request, ClientOrderId id) {
@@ -397,8 +414,12 @@ final class DuplicateDetector {
       searchedBlock = search.getBlockNumber();
     }
     if (use == null) {
-      if (caller == Caller.ADMISSION && isInUnindexedRange(request, id)) {
-        unusedIds.recordMiss();
+      if (isInUnindexedRange(request, id)) {
+        risingIdFilter.recordMiss(
+            FirmIdTable.getCounter(request.getFirm(), id), dayEnds.getFirstBlock(request, id));
+        if (caller == Caller.ADMISSION) {
+          unusedIds.recordMiss();
+        }
       }
       return Lookup.ABSENT;
     }

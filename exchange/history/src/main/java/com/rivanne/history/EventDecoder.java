@@ -2,6 +2,7 @@ package com.rivanne.history;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.ClientOrderId;
+import com.rivanne.protocol.OrderRequest;
 import com.rivanne.storage.FileFormat;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,15 @@ final class EventDecoder {
   interface Body {
     /** Returns false at the end of the block, and otherwise sets the event. */
     boolean readEvent(long sequence);
+  }
+
+  /** Receives the keys of {@link #visitKeys}. */
+  interface KeyVisitor {
+    /** Returns false only if the keys of {@code firm} are not needed. */
+    boolean mightSelectFirm(int firm);
+
+    /** {@code id} may be empty. */
+    void visitKey(int firm, int instrumentId, ClientOrderId id);
   }
 
   EventDecoder(byte[] payload) {
@@ -68,6 +78,21 @@ final class EventDecoder {
     while (decoder.readNextEvent()) {
       if (decoder.event.getType().startsRequest() && !visitor.test(decoder.event)) {
         return;
+      }
+    }
+  }
+
+  /** Visits at least the own key of each request of the selected firms. */
+  static void visitKeys(byte[] payload, KeyVisitor visitor) {
+    EventDecoder decoder = new EventDecoder(payload);
+    if (decoder.version >= EventFormat.MASKED_VERSION) {
+      BlockUnpacker.visitKeys(decoder.block, decoder.nextSequence, visitor);
+      return;
+    }
+    OrderRequest request = decoder.event.request;
+    while (decoder.readNextEvent()) {
+      if (decoder.event.getType().startsRequest()) {
+        visitor.visitKey(request.getFirm(), request.getInstrumentId(), request.getClientOrderId());
       }
     }
   }

@@ -72,6 +72,10 @@ final class HeadReader {
     return kinds.getWord(headIndex);
   }
 
+  int getInstrumentId(int headIndex) {
+    return instrumentIds[EventKinds.getSlot(kinds.getWord(headIndex))];
+  }
+
   long getBasePrice(int slot) {
     return basePrices[slot];
   }
@@ -124,7 +128,7 @@ final class HeadReader {
       extensions.readExtensionAt(extensionCount - 1, request);
     }
     request.getOriginalClientOrderId().clear();
-    request.setInstrumentId(instrumentIds[EventKinds.getSlot(kind)]).setFirm(keys.getFirm(head));
+    request.setInstrumentId(getInstrumentId(head)).setFirm(keys.getFirm(head));
     boolean hasTerms = request.hasTerms();
     request.setPrice(hasTerms ? price : Prices.NONE).setQuantity(hasTerms ? getQuantity() : 0);
   }

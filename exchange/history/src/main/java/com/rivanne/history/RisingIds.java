@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Once enough IDs of a counter have risen in a row, the further rising ones are unindexed. They
  * are sorted by block already, so it suffices to know the counter's highest ID at the end of each
  * {@link Span}, and which of the span's blocks have such IDs. Only an ID between the counter's
- * lowest and highest unindexed ID needs a {@link RisingIdSearch}.
+ * lowest and highest unindexed ID needs a {@link RisingIdSearch}, and a {@link RisingIdFilter}
+ * spares a new one that search.
  *
  * <p>Once seven IDs of a firm have risen in a row on a shard, the seventh and the further rising
  * ones get no index entry. A <em>span</em> of 56 blocks stores, for each such firm, its highest ID
@@ -26,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * indexed until 127 have risen in a row again.
  *
  * <p>From cluster version 5 on, an ID is also indexed if it {@linkplain IdJumps jumps} from the
- * highest unindexed one. Otherwise a firm that changes its scheme would stretch the range, and each
- * of its new IDs inside that would need a search.
+ * highest unindexed one. A firm that changes its scheme so keeps a narrow range.
  */
 final class RisingIds {
   // Random IDs rise this often in a row for one counter in 5,040.
@@ -229,6 +229,11 @@ final class RisingIds {
         && (isUnindexed(word) || !highestUnindexedIds.isAbove(counter, id))
         && lowestUnindexedIds.compareId(counter, id) >= 0
         && getLastBlock(counter, word) >= Math.max(firstBlock, log.getFirstBlockNumber());
+  }
+
+  /** Returns the last block with an unindexed ID of {@code counter}, which must have one. */
+  long getLastUnindexedBlock(int counter) {
+    return getLastBlock(counter, highestIds.getWord(counter));
   }
 
   /** Returns the search for an unindexed {@code id}, or null if there is certainly none. */

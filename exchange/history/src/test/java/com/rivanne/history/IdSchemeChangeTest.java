@@ -18,8 +18,9 @@ class IdSchemeChangeTest {
   // The filters are so large that they have no false positive here.
   private static final HistoryLayout LAYOUT = new HistoryLayout(4, 8192, 4, 2, 1, 1, 4, 60, 0);
 
-  private final TestReplica replica =
-      new TestReplica(new HistoryConfig(LAYOUT, 2, 3, 6, 2, 8, 8, 200, 1000), 1);
+  static final HistoryConfig CONFIG = new HistoryConfig(LAYOUT, 2, 3, 6, 2, 8, 8, 200, 1000);
+
+  private final TestReplica replica = new TestReplica(CONFIG, 1);
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<ClientOrderId, Long> orderIds = new LinkedHashMap<>();
 

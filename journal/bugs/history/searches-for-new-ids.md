@@ -1,0 +1,19 @@
+# New IDs between a firm's rising ones each needed a search
+
+- **Found by** an independent test of the order path (a model), and by reading.
+- **Symptom.** 100 firms restarted their IDs each day, and one order of each crossed the close. The shard then served 56,000 orders/s all day, after 1,004,000 the day before. Two interleaved counters, or random numbers below 2^48 after a counter, did the same.
+- **Cause.** Rising IDs have no index entry and no filter, only a range for each firm. Every new ID inside that range needed a search of spans and blocks, which costs about 50 orders.
+- **Fix.** `RisingIdFilter`. A replica counts the searches that find nothing. Once they have cost as much as reading those firms' blocks, a worker reads the firms' keys into Bloom filters, and later rising IDs are added as they are recorded.
+  It looks at no pattern, and changes neither the log nor a file, so it also serves the history of earlier releases.
+- **Tests.** `RisingIdFilterTest`: six patterns and the crossed close, which all fail without the filter, and a model of keys under random timing, closes and archivings.
+  The model fails if later IDs are not added, or if a filter answers for blocks that it has not read.
+- **Cost.** About 3 bytes of heap for each rising ID of such a firm, on the replica that searched. Other firms pay one test of a flag.
+- **Limits.** The first 64 new IDs are searched for, plus one for every four blocks to read and those that arrive during the scan. A new leader and each day close start again.
+  Filters above an eighth of an event loop's heap are dropped, and then searches and scans alternate.
+
+| Option that lost | Why |
+|---|---|
+| A range for each day, or several ranges | Ends the crossed close or two counters, but not odd IDs followed by even ones, nor a counter for each instrument |
+| Index all later IDs of a firm that has used one inside its range | The old IDs still need a filter, and one resend after a refusal would make an ordinary firm as costly as a random one |
+| A filter of every rising ID | 2 bytes and a hash for each request on each replica, for a pattern that few firms have |
+| More generations of `UnusedIdFilter` | It knows only IDs that follow its start |
