@@ -21,6 +21,8 @@ took 77 to 163 ms for a request where the median one took 18 to 25. One gateway 
 - **A wrong guess: that the next gateway is enough.** With 150 to 250 ms added to one of six gateways, and 10,000 connections at 750,000/s, 1,256 of its 1,666 sessions left within 30 s, without an unknown
   attempt. The other 410 kept the p99 at 600 ms. Another gateway had 2 of its 4 cores stolen and gained 66 sessions where the rest gained 270 to 340, so most of those that stayed had it as their next.
   A session now compares with a random gateway in each tick, and skips a next one that is slow too.
+- **Found by `SlowNodeTest`:** a session that sends one request at a time never left. Each wait opened a standby connection as for a silence, each answer closed it, and each close restarted the delay
+  before a lasting one. A session that needs a standby connection now keeps the one that is open.
 
 ## Costs and limits
 

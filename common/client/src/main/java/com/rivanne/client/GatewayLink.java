@@ -469,7 +469,8 @@ final class GatewayLink {
   private void updateStandby() {
     dropStandbyUnlessAt(getNextGatewayIndex());
     boolean isUrgent = silence.isStandbyDue();
-    boolean isKept = standbyKeeper.isStandbyNeeded() && loggedOn && gateways.size() > 1;
+    boolean isKept =
+        loggedOn && gateways.size() > 1 && standbyKeeper.isStandbyNeeded(standby != null);
     if (!isUrgent && !isKept) {
       dropStandby();
     } else if (standby == null && resources.tryAcquireStandbyPermit(isUrgent)) {

@@ -42,8 +42,9 @@ final class StandbyKeeper {
     remainingBusyTicks = BUSY_TICKS;
   }
 
-  boolean isStandbyNeeded() {
-    return remainingBusyTicks > 0 && remainingRetryTicks == 0;
+  /** The delay after a lost standby does not apply to one that a silence has opened since. */
+  boolean isStandbyNeeded(boolean isOpen) {
+    return remainingBusyTicks > 0 && (isOpen || remainingRetryTicks == 0);
   }
 
   boolean isRenewalDue() {
