@@ -61,9 +61,10 @@ final class SlowGatewayDetector {
         gatewayCount > 1
             && current.hasRoundTrips(nowNs)
             && current.getMaxRoundTripNs() > MIN_EXCESS_NS;
+    // A recovered gateway leaves no request pending, but its slow samples must still be replaced.
     measurementDue =
         isSuspected
-            && isAffected
+            && (isAffected || slowTicks > 0)
             && nowNs - current.lastMeasurementStartNs >= MEASUREMENT_INTERVAL_NS;
     if (!isSuspected || current.getMedianRoundTripNs() <= MIN_EXCESS_NS) {
       slowTicks = Math.max(0, slowTicks - 1);
