@@ -75,9 +75,13 @@ final class AuctionLimitCheck implements LimitCheck {
       return Result.ORDERS_CANCELLED;
     }
     // A firm has one reservation for a side, so one request covers all its orders.
-    pendingValues.forEachLong(
-        (firm, value) -> credit.requestInAuction((int) firm, side, instrumentId, value));
-    return pendingValues.isEmpty() ? Result.PASSED : Result.CREDIT_PENDING;
+    Result result = pendingValues.isEmpty() ? Result.PASSED : Result.CREDIT_QUEUED;
+    for (long firm : pendingValues.keySet()) {
+      if (credit.requestInAuction((int) firm, side, instrumentId, pendingValues.get(firm))) {
+        result = Result.CREDIT_PENDING;
+      }
+    }
+    return result;
   }
 
   private void checkNextOrder() {

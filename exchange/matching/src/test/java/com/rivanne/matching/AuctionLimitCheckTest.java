@@ -1,5 +1,9 @@
 package com.rivanne.matching;
 
+import com.rivanne.cluster.control.ShardCommand.ExtendListing;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.InstrumentConfig;
+import java.util.stream.IntStream;
 import static com.rivanne.cluster.control.ShardCommand.SetCreditLimits.UNCHANGED;
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createSell;
@@ -125,6 +129,29 @@ class AuctionLimitCheckTest {
     }
 
     assertThat(awaitUncross()).containsExactly("a cancelled");
+  }
+
+  @Test
+  void shouldFillTheOrdersOfManyAuctionsThatShareOneReservation() {
+    List<Integer> ids = IntStream.range(100, 140).boxed().toList();
+    List<InstrumentConfig> instruments =
+        ids.stream().map(id -> new InstrumentConfig(id, "S" + id, 1, TestShard.SHARD)).toList();
+    shard.applyCommand(new ExtendListing(new Listing(TestShard.FIRM_COUNT, instruments), true));
+    shard.applyCommand(new StartAuctions(ids, AuctionType.OPENING, 100));
+    venue.setGrossLimit(LIMIT, 1);
+    for (int id : ids) {
+      submitOrder(createSell("a", 10, 100).setInstrumentId(id));
+      submitOrder(createBuy("bid", 20, 200).setFirm(2).setInstrumentId(id));
+    }
+
+    shard.applyCommand(
+        new EndAuctions(ids.stream().map(id -> shard.getStatus(id).auction().id()).toList()));
+    for (int epoch = 0; epoch < 200; epoch++) {
+      venue.runCounts(1);
+      shard.advanceEpochs(1);
+    }
+
+    assertThat(venue.sumExposure(1).gross()).isEqualTo(ids.size() * 10L * 200);
   }
 
   private void setLimit(String limit) {

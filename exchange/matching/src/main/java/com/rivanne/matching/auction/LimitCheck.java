@@ -10,7 +10,9 @@ public interface LimitCheck {
     /** The book has changed, so the price must be determined and checked again. */
     ORDERS_CANCELLED,
     /** The auction must go on until a credit count has decided. */
-    CREDIT_PENDING
+    CREDIT_PENDING,
+    /** As {@link #CREDIT_PENDING}, but every reservation that it needs serves another auction. */
+    CREDIT_QUEUED
   }
 
   /** Visits or changes about one order. */

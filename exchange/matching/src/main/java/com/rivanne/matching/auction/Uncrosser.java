@@ -170,12 +170,13 @@ final class Uncrosser {
           limitsHold = checkedSide == Side.SELL;
           checkedSide = Side.SELL;
         }
+        case CREDIT_QUEUED -> {}
         case ORDERS_CANCELLED -> result = null;
         case CREDIT_PENDING ->
             market.setCreditWaitCount(waitCount + (effects.hasRecentCreditCount() ? 1 : 0));
       }
       limitCheck = null;
-      return verdict == LimitCheck.Result.CREDIT_PENDING;
+      return verdict == LimitCheck.Result.CREDIT_PENDING || verdict == LimitCheck.Result.CREDIT_QUEUED;
     }
 
     /** Is compiled by itself, so that a rare branch of {@link #runStep} does not discard it. */

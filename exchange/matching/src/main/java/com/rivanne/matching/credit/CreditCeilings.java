@@ -1,5 +1,6 @@
 package com.rivanne.matching.credit;
 
+import java.util.Objects;
 import static com.rivanne.cluster.credit.ExposureRows.EXPOSURE_COUNT;
 import static com.rivanne.cluster.credit.ExposureRows.GROSS;
 import static com.rivanne.cluster.credit.ExposureRows.NET;
@@ -101,6 +102,11 @@ final class CreditCeilings implements CreditRules {
         || (reservation != null
             && exceedsTotals(firm, side, value, reservation)
             && hasCurrentTotals(reservation, orderKey));
+  }
+
+  /** The firm must have a reservation for {@code side}. */
+  long getOwnerKey(int firm, int side) {
+    return Objects.requireNonNull(reservations.findReservation(firm, side)).getOwnerKey();
   }
 
   boolean hasRecentReport() {

@@ -83,6 +83,10 @@ final class Reservation {
     return usedValue;
   }
 
+  long getOwnerKey() {
+    return ownerKey;
+  }
+
   boolean isOwner(long orderKey) {
     return orderKey == ownerKey;
   }

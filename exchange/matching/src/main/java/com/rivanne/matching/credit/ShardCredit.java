@@ -130,9 +130,16 @@ public final class ShardCredit {
         .takeCredit(firm, side.getCode(), value, getAuctionKey(instrumentId));
   }
 
-  /** Asks the ledger for a {@code value} that {@link #admitInAuction} would not admit. */
-  public void requestInAuction(int firm, Side side, int instrumentId, long value) {
-    ((CreditCeilings) rules).refuseOrder(firm, side.getCode(), value, getAuctionKey(instrumentId));
+  /**
+   * Asks the ledger for a {@code value} that {@link #admitInAuction} would not admit. Returns false
+   * if the reservation serves another auction first.
+   */
+  public boolean requestInAuction(int firm, Side side, int instrumentId, long value) {
+    var ceilings = (CreditCeilings) rules;
+    long key = getAuctionKey(instrumentId);
+    ceilings.refuseOrder(firm, side.getCode(), value, key);
+    long ownerKey = ceilings.getOwnerKey(firm, side.getCode());
+    return ownerKey == key || ownerKey >= 0 || ownerKey < getAuctionKey(Integer.MAX_VALUE);
   }
 
   /** Returns whether the latest count is recent, and has renewed the caps. */
