@@ -19,11 +19,6 @@ import java.util.List;
  * rises.
  */
 final class LogSender {
-  private static boolean confirmsResults() {
-    // Alternates every 10 s, so that one run measures both variants.
-    return System.currentTimeMillis() / 10_000 % 2 == 1;
-  }
-
 
   private enum Mode {
     /** Looks for the last common entry, with one request at a time. */
@@ -115,7 +110,7 @@ final class LogSender {
     }
     if (mode == Mode.PIPELINE) {
       streamEntries();
-      notifyCommit(confirmsResults() ? Math.min(matchIndex, log.getCommitIndex()) : urgentIndex);
+      notifyCommit(urgentIndex);
     } else if (!probeInFlight) {
       sendProbe(true);
     }

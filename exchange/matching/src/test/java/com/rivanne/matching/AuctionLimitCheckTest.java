@@ -1,18 +1,17 @@
 package com.rivanne.matching;
 
-import com.rivanne.cluster.control.ShardCommand.ExtendListing;
-import com.rivanne.cluster.control.Listing;
-import com.rivanne.cluster.InstrumentConfig;
-import java.util.stream.IntStream;
 import static com.rivanne.cluster.control.ShardCommand.SetCreditLimits.UNCHANGED;
 import static com.rivanne.matching.Requests.createBuy;
 import static com.rivanne.matching.Requests.createSell;
 import static com.rivanne.protocol.Reason.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.cluster.InstrumentConfig;
 import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
 import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
 import com.rivanne.cluster.control.FirmControl;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardCommand.ExtendListing;
 import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.FirmSet;
@@ -21,6 +20,7 @@ import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.ReportKind;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -399,9 +399,6 @@ final class HostedReplica implements ApplyScheduler.Applier {
   public long applyEntries(long maxBytes) {
     int factor = policy.applyBudgetFactor();
     long appliedBytes = lifecycle.driveMachine(factor * maxBytes);
-    if (StateMachineDriver.confirmsResults()) {
-      compatibility.sendDigest();
-    }
     return Math.ceilDiv(appliedBytes, factor);
   }
 

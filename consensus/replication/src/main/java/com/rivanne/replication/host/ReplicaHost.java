@@ -1,6 +1,5 @@
 package com.rivanne.replication.host;
 
-import com.rivanne.replication.machine.StateMachineDriver;
 import com.rivanne.raft.Message;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.replication.StateMachineFactory;
@@ -320,12 +319,7 @@ public final class ReplicaHost {
 
     @Override
     public void onReport(int peerId, int groupId, ReplicaReport report) {
-      nodeReplicas.runOnOwner(groupId, owned -> {
-            owned.getCompatibility().onReport(peerId, report);
-            if (StateMachineDriver.confirmsResults()) {
-              owned.requestFlush();
-            }
-          });
+      nodeReplicas.runOnOwner(groupId, owned -> owned.getCompatibility().onReport(peerId, report));
     }
 
     @Override

@@ -42,7 +42,6 @@ public final class CompatibilityMonitor {
   private final Map<Integer, PeerSupport> supportByPeerId = new HashMap<>();
   // The commit index at each of the last reports.
   private final long[] recentCommitIndexes = new long[MAX_LAG_IN_REPORTS];
-  private long sentIndex;
   private long checkCount;
   private long reportsWithoutConsumerMajority;
   // The commit index when this leader last lacked a majority with space. 0 once one has applied it.
@@ -79,19 +78,11 @@ public final class CompatibilityMonitor {
   }
 
   public void onReport(int peerId, ReplicaReport report) {
-    if (report.maxClusterVersion() == 0) {
-      StateMachineDriver receiver = findDriver();
-      if (receiver != null) {
-        receiver.onPeerSample(report.latest());
-      }
-      return;
-    }
     supportByPeerId.put(peerId, new PeerSupport(report, checkCount + REPORT_EXPIRY_IN_CHECKS));
     clusterVersion = Math.max(clusterVersion, report.clusterVersion());
     StateMachineDriver driver = findDriver();
     if (driver != null) {
       driver.getDigests().compareReport(peerId, report);
-      driver.onPeerSample(report.latest());
     }
     haltIfIncompatible();
   }
@@ -159,24 +150,6 @@ public final class CompatibilityMonitor {
             != RaftReplica.NOT_ACCEPTED) {
       proposalTerm = raft.getTerm();
       proposedVersion = targetVersion;
-    }
-  }
-
-  /** Sends a follower's latest digest to its leader, in a report without the other state. */
-  public void sendDigest() {
-    StateMachineDriver driver = findDriver();
-    int leaderId = raft.getLeaderId();
-    if (driver == null || raft.isLeader() || leaderId < 0 || driver.getAppliedIndex() == sentIndex) {
-      return;
-    }
-    PeerNetwork.Route route = binding.getContext().network().openRoute(leaderId);
-    if (route != null) {
-      sentIndex = driver.getAppliedIndex();
-      DigestSample latest = driver.getDigests().getLatestSample();
-      route
-          .control()
-          .sendReport(
-              groupId, new ReplicaReport(0, 0, latest, DigestSample.NONE, false, false, false));
     }
   }
 

@@ -1,6 +1,5 @@
 package com.rivanne.replication.machine;
 
-import com.rivanne.replication.peer.DigestSample;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.raft.Entry;
@@ -13,12 +12,6 @@ import java.util.TreeMap;
 
 /** Feeds entries, leadership changes and reads to a running state machine, on its event loop. */
 public final class StateMachineDriver {
-  /** Makes a leader apply only the entries whose digest a follower has reported. */
-  public static boolean confirmsResults() {
-    // Alternates every 10 s, so that one run measures both variants.
-    return System.currentTimeMillis() / 10_000 % 2 == 1;
-  }
-
   private final StateMachine machine;
   private final ReplicaHandle handle;
   private final RaftReplica raft;
@@ -28,7 +21,6 @@ public final class StateMachineDriver {
   private final DigestComparator digests = new DigestComparator();
   private final ByteReader payload = new ByteReader();
   private final ApplyRate applyRate = new ApplyRate();
-  private DigestSample peerSample = DigestSample.NONE;
   private long appliedIndex;
   private long totalAppliedBytes;
   private boolean entryPartlyApplied;
@@ -109,23 +101,8 @@ public final class StateMachineDriver {
 
   public boolean canApply() {
     return appliedIndex < (dryRun ? raft.getLastIndex() : raft.getCommitIndex())
-        && !awaitsPeer()
         && !handle.isSuspended()
         && handle.isVersionSupported();
-  }
-
-  public void onPeerSample(DigestSample sample) {
-    if (sample.index() > peerSample.index()) {
-      peerSample = sample;
-    }
-  }
-
-  private boolean awaitsPeer() {
-    return confirmsResults()
-        && !dryRun
-        && raft.isLeader()
-        && appliedIndex >= Math.max(raft.getTermStartIndex(), peerSample.index())
-        && !entryPartlyApplied;
   }
 
   private long applyEntries(long maxBytes) {
@@ -149,12 +126,6 @@ public final class StateMachineDriver {
       handle.setClusterVersion(machine.getClusterVersion());
       if (machine.getClusterVersion() >= ClusterVersions.V2) {
         digests.recordDigest(appliedIndex, entry.term(), machine.getStateDigest());
-      }
-      if (confirmsResults()
-          && raft.isLeader()
-          && appliedIndex == peerSample.index()
-          && machine.getStateDigest() != peerSample.digest()) {
-        throw new IllegalStateException("the digest of entry " + appliedIndex + " differs");
       }
       recordOutputCount();
       appliedBytes += entry.length();

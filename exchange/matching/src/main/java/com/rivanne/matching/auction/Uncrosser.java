@@ -176,7 +176,8 @@ final class Uncrosser {
             market.setCreditWaitCount(waitCount + (effects.hasRecentCreditCount() ? 1 : 0));
       }
       limitCheck = null;
-      return verdict == LimitCheck.Result.CREDIT_PENDING || verdict == LimitCheck.Result.CREDIT_QUEUED;
+      return verdict == LimitCheck.Result.CREDIT_PENDING
+          || verdict == LimitCheck.Result.CREDIT_QUEUED;
     }
 
     /** Is compiled by itself, so that a rare branch of {@link #runStep} does not discard it. */
