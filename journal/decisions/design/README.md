@@ -9,3 +9,4 @@
 - [One definition of an order's fields](order-fields.md)
 - [The losses that remain](remaining-losses.md)
 - [Five directories and a shorter manual](repository-layout.md)
+- [The wrong answers that remain](remaining-wrong-answers.md)

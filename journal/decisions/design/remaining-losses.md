@@ -18,9 +18,20 @@ In the other, something was. No rule can wait in only the second.
 
 ## A leader whose state has diverged
 
-Bad memory or another build is outside the crash faults of the design, but a fix exists: answer only once a follower has applied the entry and reported the same digest. It is not built.
+Bad memory or another build is outside the crash faults of the design, but a fix exists: answer only once a follower has applied the entry and reported the same digest. It is not in the product.
 Followers apply in batches every 100 ms, and leaders go first on each loop. Every acknowledgement would wait for a second round trip and a second application, on a path whose p99 already
-misses its target. That cost was not measured.
+misses its target.
+
+Commit `17b2fb2d` has a prototype: a leader announces every commit, a follower applies it at once and sends its digest, and the leader applies no further than that. It alternates with the present rule every 10 s.
+These are from `load open` on 3 shards and one gateway, with all nine nodes on 3 CPUs of a machine whose load average was 66 to 157. Each cell is the median of an interval's p50 acknowledgements in ms, without and then with the prototype.
+
+| Rate | Pair 1 | Pair 2 | Pair 3 | Pair 4 | Pair 5 |
+|---|---|---|---|---|---|
+| 8,000/s | 29, 100 | 26, 20 | 35, 74 | 86, 151 | 83, 135 |
+| 4,000/s | 36, 45 | 253, 181 | 89, 127 | 54, 97 | 48, 60 |
+
+It was slower in 8 of 10 pairs, by a median factor of 1.5, so the next commit removes it. The noise is large: waits for a CPU dominate these times, and the matching nodes' CPU time showed no difference. No quiet or full-size run was made.
+The prototype is also no complete fix, and was not run against a diverged leader. It compares only the digest of the reported entry, and a mismatch ends the leader although the follower may be the one that is wrong.
 
 Settlement does wait for a majority, so such a leader's fills never settle, and it halts within an exchange of digests. `MixedBuildsTest.shouldHaltALeaderWhoseStateDiverges` shows the halt.
 `shouldGiveNoResultOfALeaderWhoseStateDiverges` is expected to fail. A subscriber of that leader also gets other reports than its successor has.
