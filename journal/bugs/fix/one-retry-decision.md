@@ -9,7 +9,7 @@ cluster versions 4 and 5 replay through the same checks.
 
 | Symptom | Fix | Test |
 |---|---|---|
-| A retry that was refused for its delay or its time executed when it was sent again, and any refused retry did so on the next day | A refusal is recorded whatever caused it, if the request may be a retry. It lasts until the request has a confirmed final result. A gateway that gives `busy` itself leaves the original unconfirmed. | `RetryModelTest`, `FixRebuiltRetryTest` |
+| A retry that was refused for its delay or its time executed when it was sent again, and any refused retry did so on the next day | A refusal is recorded whatever caused it, if the evidence that it may be a retry can expire. It lasts until the request has a confirmed final result. A gateway that gives `busy` itself leaves the original unconfirmed. | `RetryModelTest`, `FixRebuiltRetryTest` |
 | An archived request of another interface executed again over FIX | `UnnumberedRequests` keeps hashes. Beyond its limits and before the upgrade, the session's reports decide. | `TransactTimeTest`, `FixRebuiltRetryTest` |
 | A lost change from a fast clock hit the next day's HTTP order. The model showed the same for an HTTP cancel without a day. | `LateChanges` compares no clock if an earlier day had the ID, and refuses | `TransactTimeTest` |
 | A duplicate of another interface, or an order whose cancel came first, executed over FIX | `IdRejections` keeps the duplicate. A session's confirmation of a cancel no longer frees its order's ID. | `EarlierDayRequestTest` |
@@ -33,6 +33,7 @@ An exact answer needs every archived ID (see below), so bounded memory must refu
 
 **Wrong guesses.** An event's sequence seemed to be available in a search, but only a full decode set it, so replicas could have differed. `PackedBlockTest` now compares it.
 Only a closed day's records seemed to matter; the model found a duplicate of yesterday's ID that was rebuilt on the same day. It also found that a cancel without a day took the fast path, around the decision.
+A rejection that `IdRejections` had no capacity for first became `unknown`. That withdrew rejections which it had given before, and `ScheduleRecoveryTest` failed. It is now given without a record, so a reuse of its ID can change it.
 
 **Cost.** A request of another interface tests one bit. A shard hashes its first 8,192 such requests, and up to 65,536 with those of FIX firms. A FIX request is up to 14 bytes longer, and a session's state
 up to 5 bytes for each shard. [FIX](../../../docs/firms/fix.md#repeats) lists the new refusals. The widest: a session that lacks reports needs tag 7005 or rising IDs for good, if its firm traded before the upgrade or beyond the limits.

@@ -72,25 +72,20 @@ final class IdRejections {
 
   /** Returns whether {@link #addRejection} would change anything. */
   boolean needsRecord(OrderRequest request, Reason reason, int openDay) {
-    // The history shows an ID that was used up, for any terms.
+    // The history shows an ID that was used up, so these leave capacity for the duplicates.
     if (reason == Reason.CANCELLED_BEFORE_ARRIVAL) {
-      return isUndated(request) && canAdd(request);
+      return isUndated(request) && hasCapacity(request, /* divisor= */ 2);
     }
     Rejection stored = findRejection(request, isUndated(request));
     return stored == null
-        ? canAdd(request) || unrecordedDaysByFirm.get(request.getFirm()) < openDay
+        ? hasCapacity(request, /* divisor= */ 1)
+            || unrecordedDaysByFirm.get(request.getFirm()) < openDay
         : stored.givenDay() < openDay || isUndated(request);
-  }
-
-  boolean canAdd(OrderRequest request) {
-    return (rejectionsByKey.size() < MAX_COUNT
-            && countsByFirm.get(request.getFirm()) < MAX_COUNT_PER_FIRM)
-        || findRejection(request, isUndated(request)) != null;
   }
 
   /** Call for an undated request only if {@link #findUndatedRejection} has none. */
   void addRejection(OrderRequest request, Reason reason, int resultDay, int openDay) {
-    if (!canAdd(request)) {
+    if (!hasCapacity(request, /* divisor= */ 1)) {
       unrecordedDaysByFirm.put(request.getFirm(), openDay);
       return;
     }
@@ -162,6 +157,12 @@ final class IdRejections {
     return countsByFirm.containsKey(request.getFirm())
         ? rejectionsByKey.get(getKey(request, isUndated))
         : null;
+  }
+
+  private boolean hasCapacity(OrderRequest request, int divisor) {
+    return (rejectionsByKey.size() < MAX_COUNT / divisor
+            && countsByFirm.get(request.getFirm()) < MAX_COUNT_PER_FIRM / divisor)
+        || findRejection(request, isUndated(request)) != null;
   }
 
   private void putRejection(long key, Rejection rejection) {

@@ -194,20 +194,11 @@ final class RetryGuard {
     Reason archiveError = days.checkArchivedDays(request, lookup);
     // A closed day's rejection states that day's order, which would hide a live one.
     return archiveError == Reason.NONE
-            && (isRejectionUnrecordable(request, lookup)
+            && (days.isRejectionUnrecordable(request, lookup)
                 || (days.isUnrecordedChangeRejection(request, lookup)
                     && markets.findOriginalOrder(request) != OrderStore.NONE))
         ? Reason.TRADING_DAY_REQUIRED
         : archiveError;
-  }
-
-  /** A rejection is final only if neither an archiving nor a reuse of its ID can change it. */
-  private boolean isRejectionUnrecordable(OrderRequest request, Lookup lookup) {
-    return days.isRejectionUnrecordable(request, lookup)
-        || (isIdRejection(lookup)
-            && IdRejections.isUndated(request)
-            && requests.getFoundDay() < days.getOpenDay()
-            && !idRejections.canAdd(request));
   }
 
   private boolean needsIdRejection(OrderRequest request, Lookup lookup) {
@@ -236,16 +227,21 @@ final class RetryGuard {
    * the search of the retained days cannot select.
    */
   private boolean mayRepeatEarlierRequest(OrderRequest request) {
-    int openDay = days.getOpenDay();
-    if (openDay == 1 || !historyDays.mayBeRebuiltRetry(request)) {
-      return false;
-    }
+    return days.getOpenDay() > 1
+        && historyDays.mayBeRebuiltRetry(request)
+        && (hasExpiringRecord(request)
+            || unnumberedRequests.containsRequest(request)
+            || mayRepeatUnrecordedRequest(request));
+  }
+
+  /**
+   * Returns whether a record that a confirmation or an archiving removes may be of its original.
+   */
+  private boolean hasExpiringRecord(OrderRequest request) {
     return references.hasRejectionOfAnotherInterface(request)
-        || unnumberedRequests.containsRequest(request)
-        || (historyDays.mightHaveIdBefore(openDay, request, request.getClientOrderId())
+        || (historyDays.mightHaveIdBefore(days.getOpenDay(), request, request.getClientOrderId())
             && (unconfirmedRequests.mightRepeatClosedDay(request)
-                || idRejections.mightContainRequest(request)
-                || mayRepeatUnrecordedRequest(request)));
+                || idRejections.mightContainRequest(request)));
   }
 
   /**
@@ -272,8 +268,8 @@ final class RetryGuard {
   }
 
   /**
-   * Returns whether a refused request may be a retry, whatever refused it. One that is refused only
-   * for its transact time or its delay may be sent again.
+   * Returns whether a refused request may be a retry by evidence that can expire, whatever refused
+   * it. One that is refused only for its transact time or its delay may be sent again.
    */
   private boolean needsRefusalRecord(OrderRequest request, Lookup lookup) {
     if (!historyDays.mayBeRebuiltRetry(request)) {
@@ -282,7 +278,7 @@ final class RetryGuard {
     return (lookup == Lookup.FOUND
             && (requests.getFoundDay() < historyDays.getRequestDay(request)
                 || requests.getFoundDay() <= historyDays.getUpgradeIds().getDay()))
-        || mayRepeatEarlierRequest(request);
+        || hasExpiringRecord(request);
   }
 
   private Decision setAnswer(Decision decision, Reason newReason, long newValue, int newDay) {

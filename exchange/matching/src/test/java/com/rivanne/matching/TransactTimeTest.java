@@ -171,7 +171,6 @@ class TransactTimeTest {
 
     assertThat(submitTimed(setReports(createOrder("1"), 1, 6), 100)).isEqualTo(DAY_REQUIRED);
     assertThat(submitTimed(setReports(createOrder("2"), 0, 2), 101)).isEqualTo(DAY_REQUIRED);
-    assertThat(submitTimed(setReports(createOrder("2"), 0, 6), 102)).isEqualTo(DAY_REQUIRED);
     assertAccepted(submitTimed(setReports(createOrder("3"), 0, 3), 103));
     assertAccepted(submitTimed(createOrder("4"), 104));
     assertAccepted(submitTimed(createOrder("1").setFirm(2), 105));

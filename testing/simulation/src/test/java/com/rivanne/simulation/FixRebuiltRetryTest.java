@@ -4,6 +4,7 @@ import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.client.Request;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.protocol.Side;
 import java.math.BigDecimal;
@@ -70,6 +71,24 @@ class FixRebuiltRetryTest extends FixScenario {
     runFor(40);
 
     assertThat(countAnswers(58, UNKNOWN)).isOne();
+    assertAnswers(buyer, ORDER, "58=" + UNKNOWN);
+  }
+
+  @Test
+  void shouldNotExecuteSecondRetryAfterFirstHasReachedNoShard() {
+    buyer.dropInput();
+    buyer.sendMessage(ORDER);
+    runFor(1);
+    disconnectBuyer();
+    closeFirstDay(false);
+    logOnWithReset();
+    cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::killProcess);
+    runFor(3);
+    buyer.sendMessage(ORDER);
+    waitUntil(() -> countAnswers(58, "unavailable: no_leader") > 0);
+    cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::restartProcess);
+    runFor(10);
+
     assertAnswers(buyer, ORDER, "58=" + UNKNOWN);
   }
 
