@@ -62,6 +62,25 @@ class DiskHealthTest {
     assertThat(cluster.machines[0].replica.getTerm()).isEqualTo(term);
   }
 
+  /**
+   * Every commit needs the slow log meanwhile, so a transfer would only overload the third node.
+   */
+  @Test
+  void shouldKeepALeaderWithSlowSyncsUntilARestartedPeerHasCaughtUp() {
+    cluster.cutPower(2);
+    cluster.runUntilStable();
+    cluster.hosts[0].setSyncDelay(Duration.ofMillis(50));
+    cluster.startNode(2);
+    cluster.hosts[2].stallWorkers(WorkerKind.BACKGROUND);
+
+    var _ = proposeSteadily(300);
+    assertThat(cluster.findLeaderIds()).containsExactly(0);
+
+    cluster.hosts[2].resumeWorkers();
+    var _ = proposeSteadily(300);
+    assertThat(cluster.findLeaderIds()).hasSize(1).doesNotContain(0);
+  }
+
   @Test
   void shouldReplaceAnIsolatedLeaderWhoseDiskIsStalled() {
     cluster.hosts[0].stallWorkers(WorkerKind.DEDICATED);

@@ -4,6 +4,7 @@ import com.rivanne.replication.delay.DelayWindow;
 import com.rivanne.replication.delay.SlowNodeDetector;
 import com.rivanne.replication.leadership.LeadershipPolicy;
 import com.rivanne.replication.loop.LoopContext;
+import com.rivanne.replication.peer.PeerChannel;
 
 /**
  * Gives the {@link SlowNodeDetector} the delays of one event loop: the lateness of its timer, the
@@ -56,7 +57,9 @@ final class DelayMonitor {
             loopDelayNs,
             context.disk().computeSyncDelayNs(),
             peerDelaysNs.length);
-    context.network().sendProbes(nodeDelayNs);
+    // A node that is still catching up can neither commit in place of a slow peer nor lead for it.
+    boolean hasCaughtUp = context.leadershipFlags().hasCaughtUp();
+    context.network().sendProbes(hasCaughtUp ? nodeDelayNs : PeerChannel.UNKNOWN_DELAY);
     if (context.loopIndex() == 0) {
       detector.compareDelays(nowNs, nodeDelayNs, peerDelaysNs);
     }

@@ -25,7 +25,8 @@ public final class NodeReplicas {
 
   NodeReplicas(ReplicaProvisioner provisioner, int loopCount) {
     this.provisioner = provisioner;
-    leadershipFlags = new LeadershipFlags(loopCount);
+    leadershipFlags =
+        new LeadershipFlags(loopCount, () -> getLoads().stream().allMatch(ReplicaLoad::ready));
   }
 
   /** Returns the groups with data on this node, including those being created or deleted. */

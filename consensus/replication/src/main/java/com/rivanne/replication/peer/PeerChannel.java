@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  * the protocol version and its loop index.
  */
 public final class PeerChannel implements ConnectionHandler {
+  /** Announced in place of a delay, it makes the receiver leave the sender out of comparisons. */
+  public static final long UNKNOWN_DELAY = -1;
+
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final int MAX_SILENT_INTERVALS = 4;
-  private static final long UNKNOWN_DELAY = -1;
   private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final FrameType[] FRAME_TYPES = FrameType.values();
