@@ -4,21 +4,23 @@ import com.rivanne.cluster.history.Bust;
 import com.rivanne.cluster.history.SplitTransfer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.history.column.KeyList;
 import com.rivanne.history.column.WordReader;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Side;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the events that {@link BlockPacker} packed. Not thread-safe. */
 final class BlockUnpacker implements EventDecoder.Body {
   private static final ThreadLocal<BlockUnpacker> FINDERS =
       ThreadLocal.withInitial(() -> new BlockUnpacker(new Event()));
 
-  private final Event event;
   private final HeadReader heads = new HeadReader();
   private final ReferenceReader references = new ReferenceReader(heads);
   private final ClockField clockHead = new ClockField();
@@ -26,6 +28,7 @@ final class BlockUnpacker implements EventDecoder.Body {
   private final ClockField clockTime = new ClockField();
   private final ClientOrderId soughtId = new ClientOrderId();
   private final IntArrayList foundHeads = new IntArrayList();
+  private Event event;
   private ByteReader trailer = new ByteReader();
   // The current head, and its events that have not been read.
   private long kind;
@@ -38,9 +41,17 @@ final class BlockUnpacker implements EventDecoder.Body {
     this.event = event;
   }
 
-  /** {@code block} is positioned after its header, here and below. */
-  static BlockUnpacker openBlock(ByteReader block, long firstSequence, Event event) {
-    BlockUnpacker unpacker = new BlockUnpacker(event);
+  /**
+   * {@code block} is positioned after its header, here and below.
+   *
+   * @param spare an unpacker that is no longer used, whose buffers serve this block
+   */
+  static BlockUnpacker openBlock(
+      ByteReader block, long firstSequence, Event event, @Nullable BlockUnpacker spare) {
+    BlockUnpacker unpacker = spare == null ? new BlockUnpacker(event) : spare;
+    unpacker.event = event;
+    unpacker.pendingFillCount = 0;
+    unpacker.expiryPending = false;
     unpacker.heads.readKeys(block);
     unpacker.heads.readColumns(block, firstSequence);
     unpacker.references.readColumns(block, firstSequence);
@@ -49,6 +60,28 @@ final class BlockUnpacker implements EventDecoder.Body {
     unpacker.clockTime.readColumn(block);
     unpacker.trailer = block;
     return unpacker;
+  }
+
+  /** Tests the firms of the block's requests, and of the orders that they name or fill. */
+  static boolean listsFirm(ByteReader block, long firstSequence, IntPredicate condition) {
+    HeadReader heads = FINDERS.get().heads;
+    heads.readKeys(block);
+    int headKeyCount = heads.keys.getCount();
+    if (hasFirm(heads.keys, 0, condition)) {
+      return true;
+    }
+    heads.readColumns(block, firstSequence);
+    heads.keys.readPart(block);
+    return hasFirm(heads.keys, headKeyCount, condition);
+  }
+
+  private static boolean hasFirm(KeyList keys, int firstIndex, IntPredicate condition) {
+    for (int index = firstIndex; index < keys.getCount(); index++) {
+      if (condition.test(keys.getFirm(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Tests the IDs of {@code firm} that the block's requests have, or that rejected ones name. */

@@ -4,6 +4,7 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.storage.FileFormat;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class EventDecoder {
   private long nextSequence;
   // Many callers read only the header.
   private @Nullable Body body;
+  private @Nullable BlockUnpacker spareUnpacker;
 
   /** Decodes what follows the header of a block into one {@link Event}. */
   interface Body {
@@ -101,6 +103,22 @@ final class EventDecoder {
     return (payload[0] & EventFormat.HAS_BUSTS) != 0;
   }
 
+  /**
+   * Returns false only if no event of the block has a firm that satisfies {@code condition}. This is
+   * several times as fast as decoding the events.
+   */
+  static boolean mightHaveFirm(byte[] payload, IntPredicate condition) {
+    EventDecoder decoder = new EventDecoder(payload);
+    return decoder.version < EventFormat.MASKED_VERSION
+        || hasBusts(payload)
+        || BlockUnpacker.listsFirm(decoder.block, decoder.nextSequence, condition);
+  }
+
+  /** Takes the buffers of {@code finished}, if any, before the first event is read. */
+  void reuseBuffers(@Nullable EventDecoder finished) {
+    spareUnpacker = finished != null && finished.body instanceof BlockUnpacker used ? used : null;
+  }
+
   int getVersion() {
     return version;
   }
@@ -120,7 +138,7 @@ final class EventDecoder {
       body =
           switch (version) {
             case EventFormat.MASKED_VERSION, EventFormat.UUID_VERSION ->
-                BlockUnpacker.openBlock(block, nextSequence, event);
+                BlockUnpacker.openBlock(block, nextSequence, event, spareUnpacker);
             case EventFormat.VARINT_VERSION -> new LegacyBlockDecoder(block, event);
             default -> new LegacyBlockUnpacker(block, event);
           };

@@ -33,6 +33,10 @@ final class ReportGenerator {
   // Packs the attributes of an order event.
   private final ExecutionReport orderEvent = new ExecutionReport();
   private long throughSequence;
+  // Of the current page.
+  private long remainingBlockCount;
+  private boolean hasSkippedBlock;
+  private @Nullable EventDecoder previousDecoder;
 
   ReportGenerator(int shard, ReportTarget target, long afterSequence) {
     this.shard = shard;
@@ -45,13 +49,35 @@ final class ReportGenerator {
     return throughSequence;
   }
 
-  /** Offers the reports of {@code range} until the target is full. */
+  /**
+   * Offers the reports of {@code range} until the target is full. It decodes the last block in any
+   * case, since only its events show where it ends.
+   */
   void emitPage(BlockRange range) {
-    range.visitEvents(
-        event -> {
-          emitReports(event);
-          return !target.isFull();
-        });
+    remainingBlockCount = range.getEndBlock() - range.firstBlock();
+    range.visitBlocks(this::emitBlock);
+  }
+
+  /** Returns whether the target can take more. */
+  private boolean emitBlock(byte[] payload) {
+    EventDecoder decoder = new EventDecoder(payload);
+    if (hasSkippedBlock) {
+      throughSequence = Math.max(throughSequence, decoder.getNextSequence() - 1);
+    }
+    hasSkippedBlock =
+        --remainingBlockCount > 0 && !EventDecoder.mightHaveFirm(payload, target::mightSelectFirm);
+    if (hasSkippedBlock) {
+      return true;
+    }
+    decoder.reuseBuffers(previousDecoder);
+    previousDecoder = decoder;
+    while (decoder.readNextEvent()) {
+      emitReports(decoder.getEvent());
+      if (target.isFull()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Offers those reports of {@code event} that follow {@link #getThroughSequence}. */

@@ -7,6 +7,11 @@ import com.rivanne.protocol.ReportKind;
 public interface ReportSink {
   boolean isSelected(int firm, ReportKind kind);
 
+  /** Returns false only if no report of {@code firm} is selected. A page skips blocks by this. */
+  default boolean mightSelectFirm(int firm) {
+    return true;
+  }
+
   /** Takes a selected report, whose holder is valid only during the call. */
   void onReport(ExecutionReport report);
 

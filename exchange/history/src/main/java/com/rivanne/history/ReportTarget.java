@@ -13,6 +13,11 @@ public interface ReportTarget {
   /** Follows the append of one report to {@code rows}, the result of {@link #beginReport}. */
   void endReport(ReportRows rows);
 
+  /** See {@link ReportSink#mightSelectFirm}. */
+  default boolean mightSelectFirm(int firm) {
+    return true;
+  }
+
   /** See {@link ReportSink#isFull}. */
   default boolean isFull() {
     return false;
@@ -33,6 +38,11 @@ public interface ReportTarget {
         rows.readLastReport(report);
         rows.clear();
         sink.onReport(report);
+      }
+
+      @Override
+      public boolean mightSelectFirm(int firm) {
+        return sink.mightSelectFirm(firm);
       }
 
       @Override

@@ -13,6 +13,11 @@ record CollectingSink(int firm, int capacity, List<String> reports) implements R
 
   @Override
   public boolean isSelected(int reportFirm, ReportKind kind) {
+    return mightSelectFirm(reportFirm);
+  }
+
+  @Override
+  public boolean mightSelectFirm(int reportFirm) {
     return firm == 0 || firm == reportFirm;
   }
 

@@ -65,18 +65,22 @@ public final class ResumeBenchmark {
 
   private enum Scenario {
     /** Sessions arrive within 4 s, each with a cursor that is 1 to 5 s old. */
-    MIXED(32),
+    MIXED(32, SESSION_COUNT),
     /** All cursors precede the loss by up to 2 s. Sessions arrive 1 to 8 s after it. */
-    LOSS(32),
+    LOSS(32, SESSION_COUNT),
     /** As {@link #LOSS}, but no session has a standby connection. */
-    SLOW_LOSS(32),
+    SLOW_LOSS(32, SESSION_COUNT),
     /** Sessions arrive within 10 s, each with a cursor that is 0.2 to 2.2 s old. */
-    RETURN(16);
+    RETURN(16, SESSION_COUNT),
+    /** 10 quiet firms arrive after 25 s, and read all that they have missed. */
+    QUIET(1, 10);
 
     final int loopCount;
+    final int sessionCount;
 
-    Scenario(int loopCount) {
+    Scenario(int loopCount, int sessionCount) {
       this.loopCount = loopCount;
+      this.sessionCount = sessionCount;
     }
 
     int drawArrivalMs(Random random, int rank) {
@@ -85,6 +89,7 @@ public final class ResumeBenchmark {
         case LOSS -> rank < STANDBY_SESSION_COUNT ? random.nextInt(200) : random.nextInt(7_000);
         case SLOW_LOSS -> random.nextInt(7_000);
         case RETURN -> random.nextInt(10_000);
+        case QUIET -> 25_000;
       };
     }
 
@@ -93,6 +98,7 @@ public final class ResumeBenchmark {
         case MIXED -> arrivalMs - random.nextInt(1_000, 5_000);
         case LOSS, SLOW_LOSS -> -random.nextInt(1_000, 3_000);
         case RETURN -> arrivalMs - random.nextInt(200, 2_200);
+        case QUIET -> 0;
       };
     }
   }
@@ -171,7 +177,7 @@ public final class ResumeBenchmark {
     for (EventLoop loop : loops) {
       loop.execute(() -> protocols.put(loop, startGatewayLoop(loops, loop, authenticator)));
     }
-    for (int rank = 0; rank < SESSION_COUNT; rank++) {
+    for (int rank = SESSION_COUNT - scenario.sessionCount; rank < SESSION_COUNT; rank++) {
       int firm = rankedFirms.get(3 * rank);
       EventLoop loop = loops.get(random.nextInt(loops.size()));
       ResumedSession session =
@@ -235,9 +241,9 @@ public final class ResumeBenchmark {
             .toArray();
     return String.format(
         "delay_p50_s=%.2f delay_p90_s=%.2f delay_max_s=%.2f %s",
-        delaysNs[SESSION_COUNT / 2] / 1e9,
-        delaysNs[SESSION_COUNT * 9 / 10] / 1e9,
-        delaysNs[SESSION_COUNT - 1] / 1e9,
+        delaysNs[delaysNs.length / 2] / 1e9,
+        delaysNs[delaysNs.length * 9 / 10] / 1e9,
+        delaysNs[delaysNs.length - 1] / 1e9,
         leader.describeWork());
   }
 }

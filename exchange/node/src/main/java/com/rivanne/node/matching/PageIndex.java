@@ -47,15 +47,22 @@ final class PageIndex {
     }
   }
 
-  /** Returns false only if no page selects {@code firm}. */
-  boolean mightSelect(int firm) {
+  boolean isSelected(int firm) {
     int bucket = getBucket(firm);
-    return bucket + 1 < bucketStarts.length && bucketStarts[bucket] < bucketStarts[bucket + 1];
+    if (bucket + 1 >= bucketStarts.length) {
+      return false;
+    }
+    for (int index = bucketStarts[bucket]; index < bucketStarts[bucket + 1]; index++) {
+      if (ranges[index].contains(firm)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
    * Appends the only report of {@code rows} to each page that lacks it, and returns whether one of
-   * them must send a frame. Requires {@link #mightSelect}.
+   * them must send a frame. Requires {@link #isSelected}.
    */
   boolean appendReport(int firm, ReportRows rows) {
     boolean isFrameFull = false;

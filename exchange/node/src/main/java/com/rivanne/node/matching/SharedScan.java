@@ -30,13 +30,18 @@ final class SharedScan implements ReportTarget {
   public @Nullable ReportRows beginReport(int firm, ReportKind kind) {
     reportFirm = firm;
     isFill = kind == ReportKind.FILL;
-    return getIndex().mightSelect(firm) ? singleRow : null;
+    return getIndex(isFill).isSelected(firm) ? singleRow : null;
   }
 
   @Override
   public void endReport(ReportRows rows) {
-    isFrameFull |= getIndex().appendReport(reportFirm, rows);
+    isFrameFull |= getIndex(isFill).appendReport(reportFirm, rows);
     rows.clear();
+  }
+
+  @Override
+  public boolean mightSelectFirm(int firm) {
+    return getIndex(/* ofFills= */ true).isSelected(firm) || getIndex(/* ofFills= */ false).isSelected(firm);
   }
 
   @Override
@@ -44,11 +49,11 @@ final class SharedScan implements ReportTarget {
     return isFrameFull;
   }
 
-  private PageIndex getIndex() {
+  private PageIndex getIndex(boolean ofFills) {
     if (fillIndex == null || orderEventIndex == null) {
       fillIndex = new PageIndex(pages, ReportSelection::fillFirms);
       orderEventIndex = new PageIndex(pages, ReportSelection::orderEventFirms);
     }
-    return isFill ? fillIndex : orderEventIndex;
+    return ofFills ? fillIndex : orderEventIndex;
   }
 }
