@@ -104,8 +104,8 @@ final class EventDecoder {
   }
 
   /**
-   * Returns false only if no event of the block has a firm that satisfies {@code condition}. This is
-   * several times as fast as decoding the events.
+   * Returns false only if no event of the block has a firm that satisfies {@code condition}. This
+   * is several times as fast as decoding the events.
    */
   static boolean mightHaveFirm(byte[] payload, IntPredicate condition) {
     EventDecoder decoder = new EventDecoder(payload);

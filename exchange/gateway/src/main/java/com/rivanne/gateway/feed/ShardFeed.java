@@ -41,10 +41,9 @@ public final class ShardFeed {
   private static final int PAGE_TIMEOUT_TICKS = 50;
   private static final int BACKLOG_PAGE_COUNT = 32;
 
-  // A cursor that stays behind gets larger pages, up to a millisecond's work for the loop.
-  private static final int MAX_PAGE_FACTOR = 8;
-  // A page has one unit of size for each member, so that one pass of the leader usually serves all.
-  private static final int MAX_SHARED_PAGE_FACTOR = 128;
+  // A page has one unit of size for each member, and doubles while one stays behind. After a
+  // gateway's loss, a busy firm gets one page in each pass of the leader, which can take seconds.
+  private static final int MAX_PAGE_FACTOR = 512;
 
   // Subscriptions share a page if their cursors are this close, which is as far as a leader scans
   // for one. Others take turns.
@@ -403,8 +402,8 @@ public final class ShardFeed {
       return;
     }
     pageAgeTicks = 0;
-    int sizeFactor = Math.clamp(pageMembers.size(), pageFactor, MAX_SHARED_PAGE_FACTOR);
-    new PageRequest(shard, ++pageId, sizeFactor * context.limits().pageBytes(), listPageParts())
+    pageFactor = Math.clamp(pageMembers.size(), pageFactor, MAX_PAGE_FACTOR);
+    new PageRequest(shard, ++pageId, pageFactor * context.limits().pageBytes(), listPageParts())
         .send(connection);
   }
 

@@ -10,8 +10,8 @@
  *   <tr><th>Limit<th>Value<th>Beyond it
  *   <tr><td>Forwarded and unanswered for one shard<td>32,768 requests or 512 batches<td>Requests
  *       wait
- *   <tr><td>Pages in flight<td>For each shard, one of up to 512 KiB, or of 64 KiB for each of up to
- *       128 subscriptions; one of up to 256 KiB for past nets; and one of 1 MiB for the newest nets<td>Subscriptions wait
+ *   <tr><td>Pages in flight<td>For each shard, one of 64 KiB for each subscription, which doubles up
+ *       to 32 MiB and comes in frames of up to 1 MiB; one of up to 256 KiB for past nets; and one of 1 MiB for the newest nets<td>Subscriptions wait
  * </table>
  *
  * <h2>Order rates</h2>

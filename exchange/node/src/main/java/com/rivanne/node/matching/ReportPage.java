@@ -11,7 +11,9 @@ import java.util.List;
  * the event loop reads the request and the connection.
  */
 final class ReportPage {
-  private static final int MAX_FULL_FRAMES = 8;
+  private static final int MAX_FULL_FRAMES = 32;
+  // The link also carries results, which must not wait behind a page.
+  private static final int MAX_QUEUED_FULL_FRAMES = 2;
   private static final int MIN_FRAME_FRACTION = 16;
 
   private final Connection connection;
@@ -62,8 +64,10 @@ final class ReportPage {
     return writer.getByteCount() >= Math.min(maxFrameBytes, remainingBytes);
   }
 
+  /** Returns whether the page has reached its size, or its link is slower than the scans. */
   boolean isFull() {
-    return writer.getByteCount() >= remainingBytes;
+    return writer.getByteCount() >= remainingBytes
+        || connection.getQueuedBytes() > (long) MAX_QUEUED_FULL_FRAMES * maxFrameBytes;
   }
 
   /** Returns whether enough reports are buffered for a frame that does not end the page. */

@@ -41,7 +41,8 @@ final class SharedScan implements ReportTarget {
 
   @Override
   public boolean mightSelectFirm(int firm) {
-    return getIndex(/* ofFills= */ true).isSelected(firm) || getIndex(/* ofFills= */ false).isSelected(firm);
+    return getIndex(/* ofFills= */ true).isSelected(firm)
+        || getIndex(/* ofFills= */ false).isSelected(firm);
   }
 
   @Override
