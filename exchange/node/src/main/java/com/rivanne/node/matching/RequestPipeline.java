@@ -67,6 +67,8 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private long answeredRequestCount;
   private long receivedRequestCount;
   private long totalApplyNs;
+  // On this loop.
+  private long totalAdmissionNs;
   private LeaderLoad takenLoad = LeaderLoad.NONE;
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
@@ -183,15 +185,19 @@ final class RequestPipeline implements BatchAdmission.Listener {
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
     receivedRequestCount += batch.getRequestCount();
     admission.addBatch(queue, batch, records, loop.getStepTimeNs());
-    drafts.sampleLoad(receivedRequestCount, totalApplyNs);
+    drafts.sampleLoad(receivedRequestCount, totalApplyNs, sumAdmissionNs());
     scheduleDueEntry();
   }
 
   /** Returns the load since the previous call. */
   LeaderLoad takeLoad() {
     LeaderLoad earlier = takenLoad;
-    takenLoad = new LeaderLoad(receivedRequestCount, totalApplyNs);
+    takenLoad = new LeaderLoad(receivedRequestCount, totalApplyNs, sumAdmissionNs());
     return takenLoad.subtractLoad(earlier);
+  }
+
+  private long sumAdmissionNs() {
+    return totalAdmissionNs + drafts.getTotalPreparationNs();
   }
 
   @Override
@@ -337,6 +343,12 @@ final class RequestPipeline implements BatchAdmission.Listener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
+    long startNs = loop.getTimeNs();
+    admitRequests();
+    totalAdmissionNs += loop.getTimeNs() - startNs;
+  }
+
+  private void admitRequests() {
     if (drafts.isSecondDraftDue()
         && unproposedEntries.isEmpty()
         && getSpace() == Space.AVAILABLE

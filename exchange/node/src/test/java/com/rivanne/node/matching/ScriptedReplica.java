@@ -22,6 +22,7 @@ final class ScriptedReplica extends FollowerReplica {
   boolean transferring;
   boolean diskSpaceLow;
   boolean memoryLow;
+  Runnable proposalListener = () -> {};
 
   private final Host host;
   private final Executor writer;
@@ -92,6 +93,7 @@ final class ScriptedReplica extends FollowerReplica {
       return NOT_PROPOSED;
     }
     unappliedEntries.add(new Entry(term, payload));
+    proposalListener.run();
     return appliedIndex + unappliedEntries.size();
   }
 
