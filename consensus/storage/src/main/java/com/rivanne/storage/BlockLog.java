@@ -99,6 +99,11 @@ public final class BlockLog implements AutoCloseable {
     readSurplus.updateAndGet(surplus -> Math.min(surplus + blockCount, MAX_READ_SURPLUS));
   }
 
+  /** Returns the heap of the buffers and index entries of the pooled readers. Thread-safe. */
+  public long estimateHeapBytes() {
+    return idleReaders.estimateHeapBytes();
+  }
+
   /** Returns the key of the last block, or {@link #NO_KEY}. Does not block. */
   public long getLastKey() {
     return lastKey;

@@ -2,6 +2,7 @@ package com.rivanne.storage;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.storage.BlockSegment.IndexEntry;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockReader implements AutoCloseable {
   private static final int ENTRIES_PER_INDEX_READ = 64;
+  private static final int INDEX_READ_BYTES = ENTRIES_PER_INDEX_READ * BlockSegment.INDEX_ENTRY_BYTES;
+  // 384 KiB, the entries of a file of 64 MiB with blocks of 4 KiB.
+  private static final int MAX_CACHED_READ_COUNT = 256;
 
   private final Directory directory;
   private final NavigableMap<Long, BlockSegment> segmentsByFirstKey;
@@ -69,7 +73,8 @@ public final class BlockReader implements AutoCloseable {
 
   /**
    * Returns the payload of the block with exactly {@code key} in a buffer that the next call
-   * overwrites, or null if there is none. Fails as {@link #readNextBlock} does.
+   * overwrites, or null if there is none. Fails as {@link #readNextBlock} does. The reader keeps the
+   * index entries that it has read for this, which spares later lookups one of their two reads.
    */
   public @Nullable ByteReader readPayload(long key) {
     seekToKey(key);
@@ -77,6 +82,7 @@ public final class BlockReader implements AutoCloseable {
     if (segment == null) {
       return null;
     }
+    segment.cacheBufferedEntries();
     IndexEntry entry =
         segment.readEntryOfBlockAt(getExtent(segment), nextBlockIndex, nextBlockPosition);
     if (payloadBuffer.length < entry.length()) {
@@ -89,6 +95,11 @@ public final class BlockReader implements AutoCloseable {
   @Override
   public void close() {
     closeAction.accept(this);
+  }
+
+  long estimateHeapBytes() {
+    int cachedReadCount = openSegment == null ? 0 : openSegment.cachedReads.size();
+    return payloadBuffer.length + (long) cachedReadCount * INDEX_READ_BYTES;
   }
 
   boolean hasSegmentOpen(long firstKey) {
@@ -179,6 +190,8 @@ public final class BlockReader implements AutoCloseable {
     final long firstKey;
     final StorageFile dataFile;
     final StorageFile indexFile;
+    // Earlier values of bufferedEntries, by their first index. Each is complete, so it cannot change.
+    final Map<Integer, byte[]> cachedReads = new HashMap<>();
     int firstBufferedIndex;
     private byte[] bufferedEntries = {};
 
@@ -186,6 +199,12 @@ public final class BlockReader implements AutoCloseable {
       this.firstKey = firstKey;
       this.dataFile = dataFile;
       this.indexFile = indexFile;
+    }
+
+    void cacheBufferedEntries() {
+      if (bufferedEntries.length == INDEX_READ_BYTES && cachedReads.size() < MAX_CACHED_READ_COUNT) {
+        cachedReads.put(firstBufferedIndex, bufferedEntries);
+      }
     }
 
     int getLastBufferedIndex() {
@@ -203,7 +222,8 @@ public final class BlockReader implements AutoCloseable {
       if (blockIndex < firstBufferedIndex || blockIndex > getLastBufferedIndex()) {
         int firstIndex = blockIndex - blockIndex % ENTRIES_PER_INDEX_READ;
         int entryCount = Math.min(ENTRIES_PER_INDEX_READ, extent.blockCount() - firstIndex);
-        bufferedEntries =
+        byte[] cached = cachedReads.get(firstIndex);
+        bufferedEntries = cached != null ? cached :
             mode.readBytes(
                 indexFile,
                 (long) firstIndex * BlockSegment.INDEX_ENTRY_BYTES,

@@ -32,6 +32,10 @@ final class IdleReaders {
     }
   }
 
+  synchronized long estimateHeapBytes() {
+    return readers.stream().mapToLong(BlockReader::estimateHeapBytes).sum();
+  }
+
   synchronized void closeReaders() {
     readers.forEach(BlockReader::closeFiles);
     readers.clear();

@@ -95,9 +95,9 @@ final class EventLog {
     return openBlockNumber - writtenBlockCount >= config.maxUnwrittenBlockCount();
   }
 
-  /** Returns the heap of the blocks in memory, from a sample of them. */
+  /** Returns the heap of the idle readers, and of the blocks in memory from a sample of them. */
   long estimateHeapBytes() {
-    long byteCount = buffers.estimateHeapBytes();
+    long byteCount = buffers.estimateHeapBytes() + blockLog.estimateHeapBytes();
     for (int index = 0; index < cachedBlocks.size(); index += SAMPLED_BLOCK_INTERVAL) {
       int blockCount = Math.min(SAMPLED_BLOCK_INTERVAL, cachedBlocks.size() - index);
       byteCount += blockCount * cachedBlocks.get(index).estimateHeapBytes();

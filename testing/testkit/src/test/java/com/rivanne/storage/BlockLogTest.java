@@ -73,6 +73,38 @@ class BlockLogTest {
     assertThat(readFirstPayload(ReadMode.BLOCKING)).isEqualTo(createPayload(0));
   }
 
+  @Test
+  void shouldKeepTheIndexEntriesOfLookupsWhileTheLogGrows() {
+    BlockLog large = BlockLog.open(disk.getRoot(), "large", 1 << 20);
+    large.enableReaderPool();
+    int blockCount = 640;
+    for (long key = 0; key < blockCount; key++) {
+      large.appendBlock(key, createPayload(key));
+      assertLookup(large, key);
+      assertLookup(large, key / 3);
+    }
+    assertThat(large.estimateHeapBytes()).isBetween(24L * blockCount, 26L * blockCount);
+
+    // A read of any entry would now fail.
+    String indexName = BlockSegment.createEmpty("large", 0).getIndexFileName();
+    for (int key = 0; key < blockCount; key++) {
+      disk.flipBit(indexName, key * BlockSegment.INDEX_ENTRY_BYTES);
+    }
+    for (long key = 0; key < blockCount; key++) {
+      assertLookup(large, key * 67 % blockCount);
+    }
+
+    large.close();
+    assertThat(large.estimateHeapBytes()).isZero();
+  }
+
+  private static void assertLookup(BlockLog source, long key) {
+    try (BlockReader reader = source.openReader(key)) {
+      var payload = reader.readPayload(key);
+      assertThat(payload.readBytes(payload.getRemaining())).isEqualTo(createPayload(key));
+    }
+  }
+
   private byte[] readFirstPayload(ReadMode mode) {
     try (BlockReader reader = log.openReader(0, mode)) {
       return reader.readNextBlock().payload();
