@@ -21,6 +21,7 @@
 
 - [After its stages were reworked](order-path-stages.md)
 - [After drafts and the fixes for overload](order-path-drafts.md)
+- [Where the time goes with retries and random IDs](retries-time.md)
 - [Where the time goes on one machine](where-the-time-goes.md)
 - [A zone's loss and return at 3M/s on one machine](zone-loss-and-return.md)
 - [On separate machines](separate-machines.md)

@@ -15,4 +15,5 @@
 - [Relative IDs in the log and the spans, and what limits uniform firms](relative-ids.md)
 - [The size of the retry cache](retry-cache-size.md)
 - [Loading the blocks of a retry storm](retry-storms.md)
+- [The reads of a search](search-reads.md)
 - [Unordered IDs on a hot leader](unordered-ids.md)

@@ -10,6 +10,7 @@
 - [Spinning, pacing and batching on the event loops](event-loop-pacing.md)
 - [One scheduler, flow control, and snapshots instead of replay](flow-control.md)
 - [The nodes' garbage collector](garbage-collector.md)
+- [A leader is hot if its admission is](hot-admission.md)
 - [Buffers that survive a collection](surviving-buffers.md)
 - [Balancing event loops and leaders](load-balancing.md)
 - [One shard at a million requests a second](hot-shard.md)

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockReader implements AutoCloseable {
   private static final int ENTRIES_PER_INDEX_READ = 64;
-  private static final int INDEX_READ_BYTES = ENTRIES_PER_INDEX_READ * BlockSegment.INDEX_ENTRY_BYTES;
+  private static final int INDEX_READ_BYTES =
+      ENTRIES_PER_INDEX_READ * BlockSegment.INDEX_ENTRY_BYTES;
   // 384 KiB, the entries of a file of 64 MiB with blocks of 4 KiB.
   private static final int MAX_CACHED_READ_COUNT = 256;
 
@@ -73,8 +74,8 @@ public final class BlockReader implements AutoCloseable {
 
   /**
    * Returns the payload of the block with exactly {@code key} in a buffer that the next call
-   * overwrites, or null if there is none. Fails as {@link #readNextBlock} does. The reader keeps the
-   * index entries that it has read for this, which spares later lookups one of their two reads.
+   * overwrites, or null if there is none. Fails as {@link #readNextBlock} does. The reader keeps
+   * the index entries that it has read for this, which spares later lookups one of their two reads.
    */
   public @Nullable ByteReader readPayload(long key) {
     seekToKey(key);
@@ -190,7 +191,8 @@ public final class BlockReader implements AutoCloseable {
     final long firstKey;
     final StorageFile dataFile;
     final StorageFile indexFile;
-    // Earlier values of bufferedEntries, by their first index. Each is complete, so it cannot change.
+    // Earlier values of bufferedEntries, by their first index. Each is complete, so it cannot
+    // change.
     final Map<Integer, byte[]> cachedReads = new HashMap<>();
     int firstBufferedIndex;
     private byte[] bufferedEntries = {};
@@ -202,7 +204,8 @@ public final class BlockReader implements AutoCloseable {
     }
 
     void cacheBufferedEntries() {
-      if (bufferedEntries.length == INDEX_READ_BYTES && cachedReads.size() < MAX_CACHED_READ_COUNT) {
+      if (bufferedEntries.length == INDEX_READ_BYTES
+          && cachedReads.size() < MAX_CACHED_READ_COUNT) {
         cachedReads.put(firstBufferedIndex, bufferedEntries);
       }
     }
@@ -223,11 +226,13 @@ public final class BlockReader implements AutoCloseable {
         int firstIndex = blockIndex - blockIndex % ENTRIES_PER_INDEX_READ;
         int entryCount = Math.min(ENTRIES_PER_INDEX_READ, extent.blockCount() - firstIndex);
         byte[] cached = cachedReads.get(firstIndex);
-        bufferedEntries = cached != null ? cached :
-            mode.readBytes(
-                indexFile,
-                (long) firstIndex * BlockSegment.INDEX_ENTRY_BYTES,
-                entryCount * BlockSegment.INDEX_ENTRY_BYTES);
+        bufferedEntries =
+            cached != null
+                ? cached
+                : mode.readBytes(
+                    indexFile,
+                    (long) firstIndex * BlockSegment.INDEX_ENTRY_BYTES,
+                    entryCount * BlockSegment.INDEX_ENTRY_BYTES);
         firstBufferedIndex = firstIndex;
       }
       IndexEntry entry = decodeEntry(blockIndex);

@@ -15,7 +15,8 @@ record LeaderLoad(long requestCount, long applyNs, long admissionNs) {
   // Admission and sockets take a little more time than applying does.
   private static final double MIN_APPLY_SHARE = 0.4;
   private static final double MIN_LASTING_APPLY_SHARE = 0.32;
-  // Unordered IDs and old retries make admission cost more than applying. It then keeps the share of
+  // Unordered IDs and old retries make admission cost more than applying. It then keeps the share
+  // of
   // applying low, however far the leader is behind.
   private static final double MIN_ADMISSION_SHARE = 0.3;
   private static final double LASTING_ADMISSION_FACTOR = 0.8;
@@ -24,7 +25,10 @@ record LeaderLoad(long requestCount, long applyNs, long admissionNs) {
   private static final double MIN_RATE_SHARE = 0.25;
 
   LeaderLoad subtractLoad(LeaderLoad earlier) {
-    return new LeaderLoad(requestCount - earlier.requestCount, applyNs - earlier.applyNs, admissionNs - earlier.admissionNs);
+    return new LeaderLoad(
+        requestCount - earlier.requestCount,
+        applyNs - earlier.applyNs,
+        admissionNs - earlier.admissionNs);
   }
 
   /** Returns whether this load of {@code elapsedNs} makes a leader hot, or keeps it so. */

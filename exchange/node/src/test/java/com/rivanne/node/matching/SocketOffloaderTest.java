@@ -130,7 +130,9 @@ class SocketOffloaderTest {
   private long runTicks(SocketOffloader offloader, int tickCount, int requestsPerSecond) {
     for (int tick = 0; tick < tickCount; tick++) {
       simulator.runFor(Duration.ofMillis(90));
-      var load = new LeaderLoad(requestsPerSecond / 10, (long) (applyShare * 1e8), (long) (admissionShare * 1e8));
+      var load =
+          new LeaderLoad(
+              requestsPerSecond / 10, (long) (applyShare * 1e8), (long) (admissionShare * 1e8));
       offloader.moveSockets(List.of(LeaderLoad.NONE, load), connections);
       simulator.runFor(Duration.ofMillis(10));
     }
