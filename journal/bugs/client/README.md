@@ -22,3 +22,4 @@
 - [A silent gateway used up the grace period of a failover](silent-gateway-at-failover.md)
 - [A client ignored a gateway that was added before it started](outdated-gateway-subset.md)
 - [`enableCancelOnDisconnect` left the session's heartbeats as they were](late-cancel-on-disconnect.md)
+- [One refusal cost a round trip for each later duplicate](gaps-after-duplicates.md)

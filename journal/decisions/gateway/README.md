@@ -10,6 +10,8 @@
 - [Balancing sessions, and the edge under overload](session-balancing.md)
 - [The overload limit behind a saturated leader](saturated-leaders.md)
 - [Catching up after sessions move](shared-report-scans.md)
+- [Passes that never move back](report-passes.md)
+- [Refusing on arrival](refusals-on-arrival.md)
 - [A gateway that pauses and resumes](silent-gateways.md)
 - [Sessions leave a slow gateway](slow-gateways.md)
 - [Standby connections](standby-connections.md)

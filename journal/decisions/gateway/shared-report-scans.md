@@ -80,5 +80,5 @@ threads' CPU time.
 
 Each option ran once, on other machines and with other changes, so these are no controlled comparisons.
 
-**Still open.** In the second run with the chosen options, one shard's scans went on for 37 s after the schedule. Its one worker was saturated and sent 26 MB/s, about a million reports a second.
-That is little more than the shard makes at 3M/s. The last two options, and a larger backlog for a busy shard, are the next things to try.
+In the second run with the chosen options, one shard's scans went on for 37 s after the schedule. Its one worker was saturated and sent 26 MB/s, about a million reports a second.
+That is little more than the shard makes at 3M/s. [Passes that never move back](report-passes.md) ended that.
