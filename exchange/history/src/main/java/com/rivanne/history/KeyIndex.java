@@ -350,7 +350,7 @@ final class KeyIndex {
    */
   void dropSegmentsBefore(long endBlock, Consumer<List<String>> callback) {
     if (runningMerge != null && runningMerge.getInputs().getFirst().endsBefore(endBlock)) {
-      workers.runTask(workers.mergeWorker, () -> {}, () -> dropSegmentsBefore(endBlock, callback));
+      runMergeTask(() -> {}, () -> dropSegmentsBefore(endBlock, callback));
       return;
     }
     List<IndexSegment> dropped =
@@ -461,9 +461,15 @@ final class KeyIndex {
         && group.stream().allMatch(segment -> segment.getId().level() == first.level());
   }
 
+  /** Waits for the writer's queue first, so that a slow disk serves blocks and snapshots before. */
+  private void runMergeTask(Runnable task, Runnable onDone) {
+    workers.runTask(
+        workers.writer, () -> {}, () -> workers.runTask(workers.mergeWorker, task, onDone));
+  }
+
   private void continueMerge(SegmentMerge merge) {
     if (!merge.isComplete()) {
-      workers.runTask(workers.mergeWorker, merge::mergeNextSlice, () -> continueMerge(merge));
+      runMergeTask(merge::mergeNextSlice, () -> continueMerge(merge));
       return;
     }
     List<IndexSegment> inputs = merge.getInputs();

@@ -91,6 +91,19 @@ final class TestReplica extends FollowerReplica {
     }
   }
 
+  /** Runs the writer's next task, if any, and then all tasks of the loop and the other workers. */
+  void runOneWriterTask() {
+    Queue<Runnable> writerQueue = queues.get(1);
+    if (!writerQueue.isEmpty()) {
+      writerQueue.remove().run();
+    }
+    List<Queue<Runnable>> otherQueues = new ArrayList<>(queues);
+    otherQueues.remove(1);
+    while (!otherQueues.stream().allMatch(Queue::isEmpty)) {
+      otherQueues.stream().filter(queue -> !queue.isEmpty()).forEach(queue -> queue.remove().run());
+    }
+  }
+
   void runAllTasks() {
     runUntil(() -> queues.stream().allMatch(Queue::isEmpty));
   }
