@@ -178,7 +178,14 @@ public record Machine(int coreCount, long memoryBytes) {
     // A pause frees only the CPUs of the node's own event loops.
     String threadsOption = "-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1);
     return switch (node.role()) {
-      case MATCHING -> List.of(threadsOption);
+      // No large array starts a collection between a marking and its last mixed collection, and they
+      // can take more than the young generation; see journal/decisions/performance/garbage-collector.md.
+      case MATCHING ->
+          List.of(
+              threadsOption,
+              "-XX:+UnlockExperimentalVMOptions",
+              "-XX:G1MaxNewSizePercent=20",
+              "-XX:G1MixedGCCountTarget=1");
       // A pause copies all rows since the last one, and delays the epoch in progress; see
       // journal/decisions/settlement/cost-of-a-fill.md.
       case LEDGER -> List.of(threadsOption, "-XX:MaxGCPauseMillis=5");
