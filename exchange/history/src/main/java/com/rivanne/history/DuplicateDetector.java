@@ -58,12 +58,8 @@ final class DuplicateDetector {
   }
 
   DuplicateDetector(
-      int shard,
-      HistoryConfig config,
-      Workers workers,
-      EventLog log,
-      HistoryKeys keys,
-      IdSearches searches) {
+      int shard, HistoryConfig config, EventLog log, HistoryKeys keys, IdSearches searches) {
+
     this.shard = shard;
     this.maxPrefetchCount = config.maxPrefetchCount();
     this.log = log;
@@ -77,8 +73,7 @@ final class DuplicateDetector {
             keys::captureHighestIds,
             searches.getCache().getUnusedIdBudget(),
             8 * config.getCachedSequenceCount());
-    this.risingIdFilter =
-        new RisingIdFilter(config, workers, log, keys, searches.getCache().getUnusedIdBudget());
+    this.risingIdFilter = searches.getRisingIdFilter();
     this.endedIds =
         new EndedIdCache(
             getHasher(),
@@ -380,7 +375,8 @@ final class DuplicateDetector {
   boolean mightBeUnlisted(OrderRequest request, ClientOrderId id) {
     long firstBlock = dayEnds.getFirstBlock(request, id);
     return (isInUnindexedRange(request, id)
-            && !risingIdFilter.excludesId(request, id, firstBlock)
+            && !risingIdFilter.excludesId(
+                request.getFirm(), request.getInstrumentId(), id, firstBlock)
             && !unusedIds.excludesId(request, id))
         || mightHaveUnkeyedEntry(request, id, firstBlock);
   }

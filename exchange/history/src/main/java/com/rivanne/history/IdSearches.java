@@ -45,6 +45,7 @@ final class IdSearches {
   private final Workers workers;
   private final EventLog log;
   private final HistoryKeys keys;
+  private final RisingIdFilter risingIdFilter;
 
   private final Long2ObjectHashMap<Search> searchesByHash = new Long2ObjectHashMap<>();
   // A counting filter that stays in the CPU cache, while the map keeps the size of the last storm.
@@ -98,11 +99,17 @@ final class IdSearches {
     }
   }
 
-  IdSearches(Workers workers, EventLog log, HistoryKeys keys, RetryCache cache) {
+  IdSearches(
+      HistoryConfig config, Workers workers, EventLog log, HistoryKeys keys, RetryCache cache) {
     this.workers = workers;
     this.log = log;
     this.keys = keys;
     this.cache = cache;
+    risingIdFilter = new RisingIdFilter(config, workers, log, keys, cache.getUnusedIdBudget());
+  }
+
+  RisingIdFilter getRisingIdFilter() {
+    return risingIdFilter;
   }
 
   RetryCache getCache() {
@@ -364,7 +371,11 @@ final class IdSearches {
                 hasher.hashRequestKey(
                     request.getFirm(), request.getInstrumentId(), request.getId()),
             firstBlock),
-        keys.getRisingIds().createSearch(request.getFirm(), request.getId(), firstBlock, dayEnds));
+        risingIdFilter.excludesId(
+                request.getFirm(), request.getInstrumentId(), request.getId(), firstBlock)
+            ? null
+            : keys.getRisingIds()
+                .createSearch(request.getFirm(), request.getId(), firstBlock, dayEnds));
   }
 
   private void completeSearch(Search search, boolean onLoop) {

@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Once searches that found nothing have cost about as much as reading their counters' blocks, a
  * {@link RisingIdScan} does that on a worker. Those counters are then <em>tracked</em>: their later
- * rising IDs enter a filter too. Their unindexed IDs so cost what indexed ones do, a filter's bits
- * and a probe. No answer and no file depends on any of this.
+ * streaks enter a filter too. Their unindexed IDs so cost what indexed ones do, a filter's bits and
+ * a probe. No answer and no file depends on any of this.
  *
  * <p>The filters share the budget of {@link UnusedIdFilter}. They are dropped if they exceed its
  * reserve, when the days change, and after a minute without a lookup.
@@ -28,6 +28,8 @@ final class RisingIdFilter {
   private static final int BLOCKS_PER_SEARCH = 4;
   // Each scan also costs a task and a filter, so it takes 64 searches with the default sizes.
   private static final int CACHED_SEQUENCES_PER_MISS = 1024;
+  private static final int SCAN_NUMBER_SHIFT = Byte.SIZE;
+  private static final long STREAK_MASK = (1 << SCAN_NUMBER_SHIFT) - 1;
 
   private final HistoryConfig config;
   private final Workers workers;
@@ -48,10 +50,11 @@ final class RisingIdFilter {
   /** All that {@link #disable} drops. A scan of an earlier state ends after its current slice. */
   private static final class State {
     final BitSet trackedCounters = new BitSet();
-    // For each tracked counter, its highest own ID, and its position in scannedKeys plus one, or 0.
+    // For each tracked counter, its highest own ID. The word has its position in scannedKeys plus
+    // one, or 0, and below that a streak which is at least as long as that of RisingIds.
     final FirmIdTable highestIds = new FirmIdTable();
     final List<ScannedKeys> scannedKeys = new ArrayList<>();
-    // The rising IDs that followed the start of their counter's first scan.
+    // The IDs of full streaks that followed the start of their counter's first scan.
     final GrowingFilter laterKeys = new GrowingFilter();
     long scannedBytes;
     long runningScanBytes;
@@ -119,10 +122,10 @@ final class RisingIdFilter {
     if (tracking) {
       ClientOrderId id = request.getClientOrderId();
       int counter = FirmIdTable.getCounter(request.getFirm(), id);
-      if (isTracked(counter) && state.highestIds.isAbove(counter, id)) {
-        state.highestIds.setId(counter, id);
+      if (isTracked(counter) && updateStreak(counter, id) == RisingIds.LATER_STREAK_LENGTH) {
         long earlierBytes = state.laterKeys.getByteCount();
-        state.laterKeys.addHash(hashKey(request, id), dayEnds.getOpenDay());
+        state.laterKeys.addHash(
+            hashKey(request.getFirm(), request.getInstrumentId(), id), dayEnds.getOpenDay());
         if (state.laterKeys.getByteCount() != earlierBytes) {
           trimFilters();
         }
@@ -133,14 +136,14 @@ final class RisingIdFilter {
   /**
    * Returns true only if no block from {@code fromBlock} on has the key of {@code id} unindexed.
    */
-  boolean excludesId(OrderRequest request, ClientOrderId id, long fromBlock) {
-    int counter = FirmIdTable.getCounter(request.getFirm(), id);
+  boolean excludesId(int firm, int instrumentId, ClientOrderId id, long fromBlock) {
+    int counter = FirmIdTable.getCounter(firm, id);
     long firstBlock = Math.max(fromBlock, log.getFirstBlockNumber());
     if (!isScanned(counter, firstBlock)) {
       return false;
     }
     lastUseTimeUs = timeUs;
-    long hash = hashKey(request, id);
+    long hash = hashKey(firm, instrumentId, id);
     int firstDay = dayEnds.getDayOfBlock(firstBlock);
     return !getScannedKeys(counter).filter().mightContain(hash, firstDay)
         && !state.laterKeys.mightContain(hash, firstDay);
@@ -184,6 +187,7 @@ final class RisingIdFilter {
       scan.addCounter(counter, risingIds.getLastUnindexedBlock(counter));
       state.trackedCounters.set(counter);
       state.highestIds.setId(counter, risingIds.getHighestIds().getId(counter));
+      setStreak(counter, RisingIds.LATER_STREAK_LENGTH);
     }
     tracking = true;
     state.missedCounters.clear();
@@ -210,11 +214,29 @@ final class RisingIdFilter {
     }
     state.scannedKeys.add(new ScannedKeys(scan.getFirstBlock(), scan.getFilter()));
     for (int counter : counters) {
-      state.highestIds.setWord(counter, state.scannedKeys.size());
+      long streak = state.highestIds.getWord(counter) & STREAK_MASK;
+      state.highestIds.setWord(
+          counter, (long) state.scannedKeys.size() << SCAN_NUMBER_SHIFT | streak);
     }
     state.scannedBytes += state.runningScanBytes;
     state.runningScanBytes = 0;
     state.scanning = false;
+  }
+
+  /** Returns the streak that ends with {@code id}, up to that of an unindexed ID. */
+  private long updateStreak(int counter, ClientOrderId id) {
+    long streak = 0;
+    if (state.highestIds.isAbove(counter, id)) {
+      state.highestIds.setId(counter, id);
+      long earlierStreak = state.highestIds.getWord(counter) & STREAK_MASK;
+      streak = Math.min(earlierStreak + 1, RisingIds.LATER_STREAK_LENGTH);
+    }
+    setStreak(counter, streak);
+    return streak;
+  }
+
+  private void setStreak(int counter, long streak) {
+    state.highestIds.setWord(counter, (state.highestIds.getWord(counter) & ~STREAK_MASK) | streak);
   }
 
   private boolean isTracked(int counter) {
@@ -223,18 +245,17 @@ final class RisingIdFilter {
 
   private boolean isScanned(int counter, long firstBlock) {
     return tracking
-        && state.highestIds.getWord(counter) > 0
+        && state.highestIds.getWord(counter) > STREAK_MASK
         && getScannedKeys(counter).firstBlock() <= firstBlock;
   }
 
   private ScannedKeys getScannedKeys(int counter) {
-    return state.scannedKeys.get((int) state.highestIds.getWord(counter) - 1);
+    return state.scannedKeys.get(
+        (int) (state.highestIds.getWord(counter) >>> SCAN_NUMBER_SHIFT) - 1);
   }
 
-  private long hashKey(OrderRequest request, ClientOrderId id) {
-    return keys.getHasher()
-        .getMemoryHasher()
-        .hashKey(request.getFirm(), request.getInstrumentId(), id);
+  private long hashKey(int firm, int instrumentId, ClientOrderId id) {
+    return keys.getHasher().getMemoryHasher().hashKey(firm, instrumentId, id);
   }
 
   private void setChargedBytes(long byteCount) {

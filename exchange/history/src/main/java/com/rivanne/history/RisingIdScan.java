@@ -63,6 +63,9 @@ final class RisingIdScan implements EventDecoder.KeyVisitor {
           day = dayEnds.getDayOfBlock(nextBlock);
           EventDecoder.visitKeys(payload, this);
           nextBlock++;
+          long remainingCount =
+              filter.getHashCount() * getRemainingBlockCount() / (nextBlock - firstBlock);
+          filter.setExpectedCount(remainingCount + remainingCount / 2);
           return true;
         });
     if (nextBlock == endBlock) {

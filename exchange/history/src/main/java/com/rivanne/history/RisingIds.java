@@ -30,10 +30,11 @@ import org.jspecify.annotations.Nullable;
  * highest unindexed one. A firm that changes its scheme so keeps a narrow range.
  */
 final class RisingIds {
+  /** Once a counter has a range, an ID is unindexed only if so many through it rise in a row. */
+  static final int LATER_STREAK_LENGTH = 127;
+
   // Random IDs rise this often in a row for one counter in 5,040.
   private static final int FIRST_STREAK_LENGTH = 6;
-  // An ID that falls into the unindexed range costs a search, so they must stay rare.
-  private static final int LATER_STREAK_LENGTH = 127;
 
   // The word of a highest ID: the streak, whether any ID is unindexed, and the open span's blocks.
   private static final long STREAK_MASK = 127;

@@ -59,8 +59,8 @@ public final class ShardHistory {
     KeyIndex index = new KeyIndex(shard, layout, workers, directory);
     spans = new SpanLog(layout, workers, directory);
     keys = new HistoryKeys(log, index, new RisingIds(log, spans), config.getKeyBufferCapacity());
-    searches = new IdSearches(workers, log, keys, retryCache);
-    duplicates = new DuplicateDetector(shard, config, workers, log, keys, searches);
+    searches = new IdSearches(config, workers, log, keys, retryCache);
+    duplicates = new DuplicateDetector(shard, config, log, keys, searches);
     recorder = new EventRecorder(shard, layout, log, keys, duplicates);
     days = new HistoryDays(workers, log, keys, spans, duplicates, recorder);
     reader = new HistoryReader(shard, config, workers, log, keys, recorder, days);

@@ -2,11 +2,12 @@ package com.rivanne.history.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.BitUtil;
 
 /**
  * A Bloom filter for any number of hashes of {@link KeyHasher#HASH_BITS} bits, each with a trading
- * day. It is a list of filters, of which each has one day and twice the capacity of that day's
- * earlier ones. Not thread-safe.
+ * day. It is a list of filters, of which each has one day and at least twice the capacity of that
+ * day's earlier ones. Not thread-safe.
  */
 public final class GrowingFilter {
   // One probe of a full filter in 3,000 is a false positive.
@@ -21,6 +22,17 @@ public final class GrowingFilter {
   // Of the last part.
   private long remainingCapacity;
   private long byteCount;
+  private long hashCount;
+  private long expectedCount;
+
+  public long getHashCount() {
+    return hashCount;
+  }
+
+  /** Sizes the next filter for {@code count} further hashes, which spares a probe later ones. */
+  public void setExpectedCount(long count) {
+    expectedCount = count;
+  }
 
   /** {@code day} must not fall. */
   public void addHash(long hash, int day) {
@@ -28,11 +40,15 @@ public final class GrowingFilter {
       finishDay();
     }
     if (remainingCapacity == 0) {
-      remainingCapacity = Math.clamp(2 * dayCapacity, MIN_CAPACITY, MAX_CAPACITY);
+      remainingCapacity =
+          Math.clamp(Math.max(2 * dayCapacity, expectedCount), MIN_CAPACITY, MAX_CAPACITY);
+      // Folding needs a size with many divisors.
+      remainingCapacity = BitUtil.align(remainingCapacity, MIN_CAPACITY);
       dayCapacity += remainingCapacity;
       addPart(new Part(day, new BloomFilter(remainingCapacity * BITS_PER_HASH)));
     }
     remainingCapacity--;
+    hashCount++;
     parts.getLast().filter().addHash(hash);
   }
 
