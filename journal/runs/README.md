@@ -24,6 +24,7 @@
 - [Where the time goes with retries and random IDs](retries-time.md)
 - [Where the time goes on one machine](where-the-time-goes.md)
 - [A zone's loss and return at 3M/s on one machine](zone-loss-and-return.md)
+- [New requests with unordered IDs at 3M/s](unordered-ids.md)
 - [On separate machines](separate-machines.md)
 - [Turns to write on separate machines](write-turns.md)
 - [The figures that release 0.4.0 replaced](figures-before-0.4.0.md)

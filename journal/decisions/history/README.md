@@ -1,5 +1,6 @@
 # Decisions: event log, indexes and queries
 
+- [The bytes of unordered IDs](bytes-of-unordered-ids.md)
 - [The cost of the event log](event-log-cost.md)
 - [The event log](event-log.md)
 - [Fills stored, or recomputed from a retained log](fill-storage.md)

@@ -70,4 +70,4 @@ A cache of the gaps that searches find needs no rule in the log, but several sea
 - **Storms.** 600,000 retries at once are 200 ms of the offered rate, in the same streams as new orders. Even at the cost of an order, a p99 of 50 ms needs several times the capacity.
 - **One thread prepares a shard's drafts,** at about 1 µs with searches. It should leave them to the shard's loop when it is the slower stage.
 - Retries of rising IDs are still searched for on the shard's loop.
-- A firm that changes to random numbers below 2^48, or interleaves two such counters, can still stretch its range. One whose IDs have jumped stays indexed.
+- A firm that changes to random numbers below 2^48, or interleaves two such counters, can still stretch its range. [A filter](../../bugs/history/searches-for-new-ids.md) has since ended those searches. One whose IDs have jumped stays indexed.

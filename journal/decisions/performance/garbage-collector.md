@@ -88,3 +88,17 @@ Three more settings came from the logs of a 16-shard cluster, and were not timed
 
 Ledger nodes still pause for 6 to 38 ms, on two collector threads. Their cache of recent epochs is 64 MiB of small
 arrays, of which every collection copies the new ones. No order waits for that, and settlement's p99 was 170 ms at 2M/s.
+
+## Large arrays in a mixed phase
+
+With random and text IDs at 3M/s, each matching node paused once for 700 to 1,600 ms, 30 to 46 s into the burst. Its heap of 8 GiB was full and grew inside the pause, although a young
+generation of 30% and a threshold of 60% should fit. But G1 tests that threshold only outside a mixed phase, and the marking at the warm-up's end began one that lasted five collections. In the 25 s before the
+fifth, the node allocated 2.7 GB of large arrays beside 2.5 GB of small objects. In a small cluster, most were log pages, ended IDs, the copies for snapshots and filters.
+
+| Random numeric IDs for 90 s, 8 GiB, one run each without steal | Heap at the end | Longest pause of each matching node, ms |
+|---|---|---|
+| `f1030364` | 9.2 GiB on the first node | 105, 63, 101 |
+| `-XX:G1MixedGCCountTarget=1`, with [fewer bytes](../history/bytes-of-unordered-ids.md) | 8 GiB | 37, 56, at most 40 |
+
+Matching nodes now have that option, and a young generation of at most 20%. With the fixed heap of 12 GiB, that is the size with which these runs were made. The option's mixed collections took 27 to 43 ms.
+The combination with the larger heap was not timed on a quiet machine, and neither was `open`.

@@ -178,8 +178,10 @@ public record Machine(int coreCount, long memoryBytes) {
     // A pause frees only the CPUs of the node's own event loops.
     String threadsOption = "-XX:ParallelGCThreads=" + (node.eventLoopCount() + 1);
     return switch (node.role()) {
-      // No large array starts a collection between a marking and its last mixed collection, and they
-      // can take more than the young generation; see journal/decisions/performance/garbage-collector.md.
+      // No large array starts a collection between a marking and its last mixed collection, and
+      // they
+      // can take more than the young generation; see
+      // journal/decisions/performance/garbage-collector.md.
       case MATCHING ->
           List.of(
               threadsOption,
