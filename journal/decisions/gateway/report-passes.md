@@ -26,7 +26,7 @@ The least delay is one pass over the 10 s of history that the last arrival needs
 | `return`, 2, 20 ms, own | 9.8, **65** | 67 | 1.7, 3.5 | 7.2 | |
 | `loss`, 4, 100 ms, own | Not done after 5 minutes | | 4.9, **10.5** | 15.4 | 3.5 |
 
-Each cell is one run with equal seeds, at a load average of 30 to 75. The builds were not alternated. The first two runs of the last row with the final code had 9.8 and 10.5 s.
+Each cell is one run with equal seeds, at a load average of 30 to 75. The builds were not alternated. The last row had 9.8 s in another run. The column "After" precedes the separation of passes by lag, below.
 
 ## Why the last were last
 
@@ -46,6 +46,7 @@ The one worker was busy, but mostly with work that served nobody. This follows f
 | Pages that double up to 32 MiB, and end when their link has 2 MiB queued | **Chosen:** 9.8 s and 14.4 s of scans |
 | Skip the blocks without a selected firm, and reuse a decoder's arrays | **Chosen.** `quiet`, side by side: 4.6 to 1.9 s of scans. `loss` did not change. |
 | The members of a page of past nets keep their turn for up to 32 pages | **Chosen.** A test shows it; it was not timed. |
+| Cursors share a pass only within a factor of eight of each other's lag. Other passes take turns, and a much nearer cursor ends a gateway's page. | **Chosen.** On a cluster with one scan thread for each node and the earlier pages, returning sessions had got their fills 38 s late beside a reader that was 33 s behind. Tests show the effect; that run was not repeated here. It causes more passes: the longest delays became 4.7 s for `loss` and 2.3 s for `return` with own credentials, and 3.5 s for `mixed`, with 10.8, 7.2 and 6.5 s of scans. |
 | A returning session waits for its next progress messages | **Chosen.** Its cursor is then as old as the reconnect, instead of up to 2 s more. `return` still uses the old ages, so this is not measured. |
 | Several workers, or followers, for one shard | Not built. They would take more CPU time from the event loops just after a third of it was lost. |
 | Recent reports in memory | Not built: 300 MB for 10 s of the busiest shard |

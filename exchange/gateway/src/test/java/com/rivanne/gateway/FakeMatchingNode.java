@@ -31,6 +31,7 @@ import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -53,6 +54,10 @@ final class FakeMatchingNode {
 
   int saturatedShard = Ping.NO_SHARD;
   boolean droppingFeedFrames;
+
+  /** A page that starts at or before this gets one empty frame after 50 ms, and never ends. */
+  long unfinishedPageSequence = -1;
+
   final List<String> swapOwners = new ArrayList<>();
   final List<Integer> queryFirms = new ArrayList<>();
 
@@ -242,6 +247,19 @@ final class FakeMatchingNode {
       FakeShard shard = shards.get(request.shard());
       shard.pageCount++;
       int afterSequence = (int) request.getAfterSequence();
+      if (afterSequence <= unfinishedPageSequence) {
+        host.getEventLoop(0)
+            .schedule(
+                TimeUnit.MILLISECONDS.toNanos(50),
+                () ->
+                    writer.sendPageFrame(
+                        connection,
+                        request,
+                        request.getAfterSequence(),
+                        unfinishedPageSequence,
+                        false));
+        return;
+      }
       int throughSequence = afterSequence;
       long remainingBytes = request.maxBytes();
       while (throughSequence < Math.min(shard.reports.size(), shard.maxPageSequence)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.gateway.limits.CredentialLimits;
 import com.rivanne.gateway.limits.GatewayLimits;
+import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.ReportKind;
 import com.rivanne.protocol.ReportTopic;
@@ -74,6 +75,24 @@ class SharedPageTest {
     fixture.runUntil(() -> !reader.reports.isEmpty());
 
     assertThat(replayer.reports).hasSizeLessThan(10_000);
+  }
+
+  @Test
+  void shouldInterruptAPageThatIsFarBehindForAShortGap() {
+    int reportCount = 300_000;
+    ClientOrderId id = ClientOrderId.of(1);
+    IntStream.range(1, reportCount).forEach(_ -> shard.appendReport(3, ReportKind.FILL, id));
+    publishFill(1);
+    TestClient replayer = fixture.logOn("bureau");
+    TestClient reader = fixture.logOn("bureau");
+    FakeMatchingNode leader = fixture.matchingNodes.get(0);
+    leader.unfinishedPageSequence = 10;
+    replayer.sendSubscribe(FirmSet.of(2), FILLS, 0, 0, 0);
+    fixture.runForMs(10);
+    reader.sendSubscribe(FirmSet.of(1), FILLS, 0, reportCount - 100, 0);
+    fixture.runForMs(200);
+
+    assertThat(reader.getReportSequences(0)).containsExactly((long) reportCount);
   }
 
   @Test

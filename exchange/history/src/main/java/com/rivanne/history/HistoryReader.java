@@ -318,6 +318,11 @@ public final class HistoryReader {
     }
   }
 
+  /** Returns about how many sequences one call of {@link #scanReports} covers at most. */
+  public long getSequencesPerScan() {
+    return (long) config.maxWorkerScanBlockCount() << config.layout().sequencesPerBlockLog2();
+  }
+
   /** Reads one page of two-sided fills. */
   public void readFills(FillsRequest request, Consumer<FillsPage> callback) {
     long position = skipArchivedPadding(request.afterSequence(), request.throughSequence());

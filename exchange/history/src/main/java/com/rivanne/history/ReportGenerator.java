@@ -34,8 +34,7 @@ final class ReportGenerator {
   private final ExecutionReport orderEvent = new ExecutionReport();
   private long throughSequence;
   // Of the current page.
-  private long remainingBlockCount;
-  private boolean hasSkippedBlock;
+  private byte @Nullable [] heldPayload;
   private @Nullable EventDecoder previousDecoder;
 
   ReportGenerator(int shard, ReportTarget target, long afterSequence) {
@@ -49,26 +48,37 @@ final class ReportGenerator {
     return throughSequence;
   }
 
-  /**
-   * Offers the reports of {@code range} until the target is full. It decodes the last block in any
-   * case, since only its events show where it ends.
-   */
+  /** Offers the reports of {@code range} until the target is full. */
   void emitPage(BlockRange range) {
-    remainingBlockCount = range.getEndBlock() - range.firstBlock();
-    range.visitBlocks(this::emitBlock);
+    range.visitBlocks(this::advanceToBlock);
+    byte[] last = heldPayload;
+    heldPayload = null;
+    if (last != null) {
+      emitBlock(last);
+    }
+  }
+
+  /**
+   * Emits or skips the held block, whose end only {@code payload} shows, and holds that instead.
+   */
+  private boolean advanceToBlock(byte[] payload) {
+    byte[] previous = heldPayload;
+    heldPayload = payload;
+    if (previous == null) {
+      return true;
+    }
+    long endSequence = new EventDecoder(payload).getNextSequence() - 1;
+    if (EventDecoder.mightHaveFirm(previous, firm -> target.mightSelectFirm(firm, endSequence))) {
+      heldPayload = emitBlock(previous) ? payload : null;
+    } else {
+      throughSequence = Math.max(throughSequence, endSequence);
+    }
+    return heldPayload != null;
   }
 
   /** Returns whether the target can take more. */
   private boolean emitBlock(byte[] payload) {
     EventDecoder decoder = new EventDecoder(payload);
-    if (hasSkippedBlock) {
-      throughSequence = Math.max(throughSequence, decoder.getNextSequence() - 1);
-    }
-    hasSkippedBlock =
-        --remainingBlockCount > 0 && !EventDecoder.mightHaveFirm(payload, target::mightSelectFirm);
-    if (hasSkippedBlock) {
-      return true;
-    }
     decoder.reuseBuffers(previousDecoder);
     previousDecoder = decoder;
     while (decoder.readNextEvent()) {

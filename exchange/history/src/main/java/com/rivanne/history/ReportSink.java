@@ -7,8 +7,11 @@ import com.rivanne.protocol.ReportKind;
 public interface ReportSink {
   boolean isSelected(int firm, ReportKind kind);
 
-  /** Returns false only if no report of {@code firm} is selected. A page skips blocks by this. */
-  default boolean mightSelectFirm(int firm) {
+  /**
+   * Returns false only if no report of {@code firm} through {@code throughSequence} is selected. A
+   * page skips blocks by this.
+   */
+  default boolean mightSelectFirm(int firm, long throughSequence) {
     return true;
   }
 

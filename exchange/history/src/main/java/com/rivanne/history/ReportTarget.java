@@ -14,7 +14,7 @@ public interface ReportTarget {
   void endReport(ReportRows rows);
 
   /** See {@link ReportSink#mightSelectFirm}. */
-  default boolean mightSelectFirm(int firm) {
+  default boolean mightSelectFirm(int firm, long throughSequence) {
     return true;
   }
 
@@ -41,8 +41,8 @@ public interface ReportTarget {
       }
 
       @Override
-      public boolean mightSelectFirm(int firm) {
-        return sink.mightSelectFirm(firm);
+      public boolean mightSelectFirm(int firm, long throughSequence) {
+        return sink.mightSelectFirm(firm, throughSequence);
       }
 
       @Override

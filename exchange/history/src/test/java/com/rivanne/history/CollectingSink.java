@@ -13,11 +13,11 @@ record CollectingSink(int firm, int capacity, List<String> reports) implements R
 
   @Override
   public boolean isSelected(int reportFirm, ReportKind kind) {
-    return mightSelectFirm(reportFirm);
+    return mightSelectFirm(reportFirm, Long.MAX_VALUE);
   }
 
   @Override
-  public boolean mightSelectFirm(int reportFirm) {
+  public boolean mightSelectFirm(int reportFirm, long throughSequence) {
     return firm == 0 || firm == reportFirm;
   }
 

@@ -15,6 +15,8 @@ import java.util.List;
  * @param parts at least one, and no two of them may select the same report
  */
 public record PageRequest(int shard, long pageId, int maxBytes, List<Part> parts) {
+  private static final int MAX_LAG_RATIO = 8;
+
   /** Selects reports after {@code afterSequence}. */
   public record Part(long afterSequence, ReportSelection selection) {}
 
@@ -35,6 +37,14 @@ public record PageRequest(int shard, long pageId, int maxBytes, List<Part> parts
       throw new MalformedDataException("page request " + pageId + " has no part");
     }
     return new PageRequest(shard, pageId, maxBytes, parts);
+  }
+
+  /**
+   * Returns whether a cursor that trails the head by {@code lag} sequences would wait too long in a
+   * pass that starts {@code passLag} behind it. A difference of {@code scanSequences} never counts.
+   */
+  public static boolean isMuchNearer(long lag, long passLag, long scanSequences) {
+    return MAX_LAG_RATIO * Math.max(0, lag) + scanSequences < passLag;
   }
 
   /** Returns the sequence after which the page starts. */

@@ -78,7 +78,7 @@ final class NetsFeed {
           cursor -> cursor.getSubscription().getSession(),
           cursor -> cursor.getPosition().epoch(),
           Comparator.comparing(NetsCursor::getPosition),
-          MAX_SHARED_PAGE_EPOCHS);
+          (epoch, otherEpoch) -> Math.abs(epoch - otherEpoch) <= MAX_SHARED_PAGE_EPOCHS);
   private final SubscriberIndex<NetsCursor> cursorsByFirm;
   // The one that has waited longest for a catch-up page comes first.
   private final SequencedMap<Subscription, NetsCursor> cursors = new LinkedHashMap<>();

@@ -19,10 +19,16 @@ import org.jspecify.annotations.Nullable;
  * keeps another's from advancing. Loop-owned.
  */
 final class PageScheduler<T> {
+  /** Decides whether the cursors at two positions share a page. */
+  @FunctionalInterface
+  interface Proximity {
+    boolean isNear(long position, long otherPosition);
+  }
+
   private final Function<T, Session> sessionGetter;
   private final ToLongFunction<T> positionGetter;
   private final Comparator<T> order;
-  private final long maxDistance;
+  private final Proximity proximity;
   // Never iterated. It has at most one entry for each configured credential.
   private final Map<CredentialUsage, Long> lastTurns = new HashMap<>();
   private long turn;
@@ -31,19 +37,16 @@ final class PageScheduler<T> {
   private @Nullable T trailedCursor;
   private long trailedPosition;
 
-  /**
-   * Creates a scheduler whose cursors share a page if their positions differ by at most {@code
-   * maxDistance}. {@code order} must be consistent with the positions, and may be finer.
-   */
+  /** {@code order} must be consistent with the positions, and may be finer. */
   PageScheduler(
       Function<T, Session> sessionGetter,
       ToLongFunction<T> positionGetter,
       Comparator<T> order,
-      long maxDistance) {
+      Proximity proximity) {
     this.sessionGetter = sessionGetter;
     this.positionGetter = positionGetter;
     this.order = order;
-    this.maxDistance = maxDistance;
+    this.proximity = proximity;
   }
 
   /** Returns the page's members among {@code lagging}, which starts with the longest wait. */
@@ -89,7 +92,7 @@ final class PageScheduler<T> {
   private List<T> listNearby(List<T> cursors, T center) {
     long position = positionGetter.applyAsLong(center);
     return cursors.stream()
-        .filter(cursor -> Math.abs(positionGetter.applyAsLong(cursor) - position) <= maxDistance)
+        .filter(cursor -> proximity.isNear(positionGetter.applyAsLong(cursor), position))
         .toList();
   }
 

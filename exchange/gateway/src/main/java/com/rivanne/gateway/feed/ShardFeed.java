@@ -48,6 +48,8 @@ public final class ShardFeed {
   // Subscriptions share a page if their cursors are this close, which is as far as a leader scans
   // for one. Others take turns.
   private static final long MAX_SHARED_PAGE_DISTANCE = 1 << 25;
+  // About one scan of a leader.
+  private static final long SCAN_SEQUENCES = 1 << 18;
 
   private final LoopContext context;
   private final int shard;
@@ -88,7 +90,7 @@ public final class ShardFeed {
             Subscription::getSession,
             cursorGetter,
             Comparator.comparingLong(cursorGetter),
-            MAX_SHARED_PAGE_DISTANCE);
+            this::canSharePage);
   }
 
   /** Returns the report sequence through which the feed has been delivered. */
@@ -209,7 +211,7 @@ public final class ShardFeed {
     pageMembers.clear();
     pageMembers.addAll(receivers);
     boolean isAnyBehind = !pageMembers.stream().allMatch(this::hasReachedBacklog);
-    if (isAnyBehind && !frame.endsPage()) {
+    if (isAnyBehind && !frame.endsPage() && !hasNearerCursor(frame.getThroughSequence())) {
       return;
     }
     // The rest of a larger page would be wasted on a client that stopped within this one.
@@ -219,6 +221,27 @@ public final class ShardFeed {
     if (frame.getThroughSequence() > frame.getAfterSequence()) {
       requestPage();
     }
+  }
+
+  private boolean canSharePage(long cursor, long otherCursor) {
+    return Math.abs(cursor - otherCursor) <= MAX_SHARED_PAGE_DISTANCE
+        && !isMuchNearer(Math.max(cursor, otherCursor), Math.min(cursor, otherCursor));
+  }
+
+  private boolean isMuchNearer(long cursor, long pageSequence) {
+    return PageRequest.isMuchNearer(position - cursor, position - pageSequence, SCAN_SEQUENCES);
+  }
+
+  /** Returns whether a subscription with a much shorter gap waits for the page in flight. */
+  private boolean hasNearerCursor(long pageSequence) {
+    return lagging.keySet().stream()
+        .anyMatch(
+            waiting ->
+                isMuchNearer(waiting.getCursor(shard), pageSequence)
+                    && waiting.isStarted()
+                    && !hasReachedBacklog(waiting)
+                    && waiting.getSession().canReceivePage()
+                    && !pageMembers.contains(waiting));
   }
 
   /** Replays the backlog to the members that have reached it, and releases all members. */

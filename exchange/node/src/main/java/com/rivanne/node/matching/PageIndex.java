@@ -47,13 +47,14 @@ final class PageIndex {
     }
   }
 
-  boolean isSelected(int firm) {
+  /** Returns whether a page selects reports of {@code firm} through {@code throughSequence}. */
+  boolean isSelected(int firm, long throughSequence) {
     int bucket = getBucket(firm);
     if (bucket + 1 >= bucketStarts.length) {
       return false;
     }
     for (int index = bucketStarts[bucket]; index < bucketStarts[bucket + 1]; index++) {
-      if (ranges[index].contains(firm)) {
+      if (ranges[index].contains(firm) && ranges[index].afterSequence < throughSequence) {
         return true;
       }
     }

@@ -5,6 +5,7 @@ import com.rivanne.cluster.shard.ReportRows;
 import com.rivanne.cluster.shard.ReportWriter;
 import com.rivanne.transport.Connection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A request for past reports, and the unsent part of its answer. A scan's worker may append while
@@ -14,6 +15,8 @@ final class ReportPage {
   private static final int MAX_FULL_FRAMES = 32;
   // The link also carries results, which must not wait behind a page.
   private static final int MAX_QUEUED_FULL_FRAMES = 2;
+  // A gateway may end a page after any frame, for a cursor that is much nearer to the head.
+  private static final long MAX_UNSENT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MIN_FRAME_FRACTION = 16;
 
   private final Connection connection;
@@ -24,6 +27,8 @@ final class ReportPage {
   private long sentSequence;
   private long scannedSequence;
   private int scanCount;
+  private long scanDurationNs;
+  private long unsentDurationNs;
 
   ReportPage(Connection connection, PageRequest request, int maxFrameBytes) {
     this.connection = connection;
@@ -52,8 +57,15 @@ final class ReportPage {
     return scanCount;
   }
 
+  /** Returns the total duration of the scans that have included this page. */
+  long getScanDurationNs() {
+    return scanDurationNs;
+  }
+
   /** Notes a scan that started at or before {@link #getScannedSequence}. */
-  void recordScan(long endSequence) {
+  void recordScan(long endSequence, long durationNs) {
+    scanDurationNs += durationNs;
+    unsentDurationNs += durationNs;
     scannedSequence = Math.max(scannedSequence, endSequence);
     scanCount++;
   }
@@ -70,14 +82,16 @@ final class ReportPage {
         || connection.getQueuedBytes() > (long) MAX_QUEUED_FULL_FRAMES * maxFrameBytes;
   }
 
-  /** Returns whether enough reports are buffered for a frame that does not end the page. */
+  /** Returns whether there is enough progress for a frame that does not end the page. */
   boolean isFrameReady() {
-    return writer.getByteCount() >= maxFrameBytes / MIN_FRAME_FRACTION;
+    return writer.getByteCount() >= maxFrameBytes / MIN_FRAME_FRACTION
+        || unsentDurationNs >= MAX_UNSENT_DURATION_NS;
   }
 
   void sendFrame(boolean endsPage) {
     remainingBytes -= writer.getByteCount();
     writer.sendPageFrame(connection, request, sentSequence, scannedSequence, endsPage);
     sentSequence = scannedSequence;
+    unsentDurationNs = 0;
   }
 }

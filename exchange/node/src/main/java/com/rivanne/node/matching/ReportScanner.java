@@ -19,7 +19,8 @@ import java.util.function.Predicate;
  * journal/decisions/gateway/shared-report-scans.md. Owned by the shard's event loop.
  */
 public final class ReportScanner {
-  // Pages share a pass if they are within this many sequences. Others take turns, one scan each.
+  // Pages share a pass if they are within this many sequences, and neither is much nearer to the
+  // head. Other passes take turns, one scan each.
   private static final long MAX_JOIN_DISTANCE = 1 << 25;
   // A page sends a frame at least this often. If it is far from the head, that frame ends it, so
   // that its gateway loop can serve other cursors.
@@ -32,8 +33,8 @@ public final class ReportScanner {
   private final int maxFrameBytes;
   // At most one for each connection. The one that has waited longest for a turn comes first.
   private final List<ReportPage> pendingPages = new ArrayList<>();
-  // Of the scans since one last reached the head.
-  private long passDurationNs;
+  // No new pass starts during a pause.
+  private boolean paused;
   private boolean scanning;
   private boolean stopped;
 
@@ -79,11 +80,16 @@ public final class ReportScanner {
         finishPage(page);
       }
     }
-    scanning = !pendingPages.isEmpty();
-    if (!scanning) {
+    ReportPage first =
+        pendingPages.stream()
+            .filter(page -> !paused || page.getScanCount() > 0)
+            .findFirst()
+            .orElse(null);
+    scanning = first != null;
+    if (first == null) {
       return;
     }
-    List<ReportPage> pages = selectPages(takeTurn());
+    List<ReportPage> pages = selectPages(takeTurn(first));
     long startSequence = findLowestSequence(pages);
     long headSequence = history.getLastSequence();
     long startTimeNs = loop.getTimeNs();
@@ -95,17 +101,22 @@ public final class ReportScanner {
             endSequence -> {
               // After a stop, this can run on the event loop to which the shard has moved.
               if (!stopped) {
-                passDurationNs += loop.getTimeNs() - startTimeNs;
-                finishScan(pages, startSequence, endSequence, endSequence >= headSequence);
+                long durationNs = loop.getTimeNs() - startTimeNs;
+                pages.forEach(page -> page.recordScan(endSequence, durationNs));
+                finishScan(pages, startSequence, endSequence >= headSequence);
               }
             });
   }
 
-  /** Returns the pages near the one that has waited longest, and moves them behind all others. */
-  private List<ReportPage> takeTurn() {
-    long sequence = pendingPages.getFirst().getScannedSequence();
+  /** Returns the pages near {@code first}, and moves them behind all others. */
+  private List<ReportPage> takeTurn(ReportPage first) {
+    long firstLag = getLag(first);
+    long scanSequences = history.getReader().getSequencesPerScan();
     Predicate<ReportPage> isNear =
-        page -> Math.abs(page.getScannedSequence() - sequence) <= MAX_JOIN_DISTANCE;
+        page ->
+            Math.abs(getLag(page) - firstLag) <= MAX_JOIN_DISTANCE
+                && !PageRequest.isMuchNearer(getLag(page), firstLag, scanSequences)
+                && !PageRequest.isMuchNearer(firstLag, getLag(page), scanSequences);
     List<ReportPage> nearby = pendingPages.stream().filter(isNear).toList();
     pendingPages.removeIf(isNear);
     pendingPages.addAll(nearby);
@@ -124,39 +135,47 @@ public final class ReportScanner {
   }
 
   /** The gateway's backlog has what the shard has added since the scan that reached the head. */
-  private void finishScan(
-      List<ReportPage> pages, long startSequence, long endSequence, boolean hasReachedHead) {
+  private void finishScan(List<ReportPage> pages, long startSequence, boolean hasReachedHead) {
     boolean isShared = pendingPages.size() > 1 || pages.getFirst().getParts().size() > 1;
     for (ReportPage page : pages.stream().filter(pendingPages::contains).toList()) {
-      page.recordScan(endSequence);
       boolean isStalled = page.getScannedSequence() == startSequence;
       boolean isFrameDue = page.getScanCount() % MAX_SCANS_PER_FRAME == 0;
-      if (hasReachedHead || isStalled || page.isFull() || (isFrameDue && isFarFromHead(page))) {
+      if (hasReachedHead
+          || isStalled
+          || page.isFull()
+          || (isFrameDue && getLag(page) > MAX_JOIN_DISTANCE)) {
         finishPage(page);
       } else if (isFrameDue || page.isFrameReady()) {
         page.sendFrame(/* endsPage= */ false);
       }
     }
-    long pauseNs = hasReachedHead ? finishPass(isShared) : 0;
-    scanning = pauseNs > 0 || !pendingPages.isEmpty();
+    if (hasReachedHead && isShared && !paused) {
+      startPause(pages.stream().mapToLong(ReportPage::getScanDurationNs).max().orElseThrow());
+    }
+    scanning = !pendingPages.isEmpty();
     if (scanning) {
-      loop.schedule(pauseNs, this::startNextScan);
+      loop.schedule(0, this::startNextScan);
     }
   }
 
-  private boolean isFarFromHead(ReportPage page) {
-    return history.getLastSequence() - page.getScannedSequence() > MAX_JOIN_DISTANCE;
+  private long getLag(ReportPage page) {
+    return history.getLastSequence() - page.getScannedSequence();
   }
 
   /**
-   * Returns the pause after a pass that has reached the head. While sessions keep arriving, each
-   * needs the latest seconds. The pause lets them share the next pass, and leaves CPU time to the
-   * event loops. A single reader causes none.
+   * While sessions keep arriving, each needs the latest seconds. The pause lets them share the next
+   * pass, and leaves CPU time to the event loops. A single reader causes none.
    */
-  private long finishPass(boolean isShared) {
-    long pauseNs = Math.min(PAUSE_PER_PASS_DURATION * passDurationNs, MAX_PAUSE_NS);
-    passDurationNs = 0;
-    return isShared ? pauseNs : 0;
+  private void startPause(long passDurationNs) {
+    paused = true;
+    loop.schedule(
+        Math.min(PAUSE_PER_PASS_DURATION * passDurationNs, MAX_PAUSE_NS),
+        () -> {
+          paused = false;
+          if (!scanning) {
+            startNextScan();
+          }
+        });
   }
 
   private void finishPage(ReportPage page) {

@@ -30,7 +30,7 @@ final class SharedScan implements ReportTarget {
   public @Nullable ReportRows beginReport(int firm, ReportKind kind) {
     reportFirm = firm;
     isFill = kind == ReportKind.FILL;
-    return getIndex(isFill).isSelected(firm) ? singleRow : null;
+    return getIndex(isFill).isSelected(firm, Long.MAX_VALUE) ? singleRow : null;
   }
 
   @Override
@@ -40,9 +40,9 @@ final class SharedScan implements ReportTarget {
   }
 
   @Override
-  public boolean mightSelectFirm(int firm) {
-    return getIndex(/* ofFills= */ true).isSelected(firm)
-        || getIndex(/* ofFills= */ false).isSelected(firm);
+  public boolean mightSelectFirm(int firm, long throughSequence) {
+    return getIndex(/* ofFills= */ true).isSelected(firm, throughSequence)
+        || getIndex(/* ofFills= */ false).isSelected(firm, throughSequence);
   }
 
   @Override

@@ -74,6 +74,19 @@ class ReportScannerTest extends MatchingRoleFixture {
   }
 
   @Test
+  void shouldNotLetAShortGapWaitForAPassThatIsFarBehind() {
+    RecordingGateway replayer = openLink(gatewayHost);
+    sendRequest(replayer, new PageRequest(0, 1, 0, Integer.MAX_VALUE, ReportSelection.EMPTY));
+    sendRequest(gateway, new PageRequest(0, 1, 2_800, Integer.MAX_VALUE, ReportSelection.EMPTY));
+
+    simulator.runUntil(() -> !gateway.pages.isEmpty(), Duration.ofSeconds(1));
+    simulator.runFor(Duration.ofMillis(2));
+
+    assertThat(gateway.pages.getLast().throughSequence()).isEqualTo(ORDER_COUNT);
+    assertThat(replayer.pages).isEmpty();
+  }
+
+  @Test
   void shouldDropAPageThatItsLinkHasReplaced() {
     sendRequest(gateway, new PageRequest(0, 1, 0, Integer.MAX_VALUE, FIRM_1));
     sendRequest(gateway, new PageRequest(0, 2, 2_900, Integer.MAX_VALUE, FIRM_2));
