@@ -77,6 +77,7 @@ class ReportScannerTest extends MatchingRoleFixture {
   void shouldNotLetAShortGapWaitForAPassThatIsFarBehind() {
     RecordingGateway replayer = openLink(gatewayHost);
     sendRequest(replayer, new PageRequest(0, 1, 0, Integer.MAX_VALUE, ReportSelection.EMPTY));
+    simulator.runFor(Duration.ofMillis(3));
     sendRequest(gateway, new PageRequest(0, 1, 2_800, Integer.MAX_VALUE, ReportSelection.EMPTY));
 
     simulator.runUntil(() -> !gateway.pages.isEmpty(), Duration.ofSeconds(1));
