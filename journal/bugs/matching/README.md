@@ -27,3 +27,4 @@
 - [Individual limits of many firms exceeded a frame](limits-exceed-a-frame.md)
 - [An auction above its reference price exceeded value and credit limits](limits-at-the-auction-price.md)
 - [Large orders waited for a count although half of the limit was free](grant-surplus-lowered-the-caps.md)
+- [An uneven assignment of loops outlasted every stall](frozen-loop-assignment.md)

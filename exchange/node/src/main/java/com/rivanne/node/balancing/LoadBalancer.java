@@ -50,7 +50,8 @@ import org.slf4j.LoggerFactory;
  * <p>Shares are averaged over 5 s. A shard's average starts again if its share is 8 points too high
  * for 600 ms, or 18 points in three samples, which take 60 ms in a burst. One shard decides its
  * requests on one loop. A node that takes over a failed node's shards moves nothing for a second,
- * while their backlogs drain.
+ * while their backlogs drain. If no node has been {@linkplain Readiness ready} for 3 s, each carries
+ * out the urgent plans for its own loops.
  *
  * <p>Loop {@code i} of a node talks to loop {@code i} of its peers. A node forwards between its
  * threads whatever arrives on a loop that does not own the shard. Gateways and the ledger connect
@@ -60,8 +61,6 @@ public final class LoadBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadBalancer.class);
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int SAMPLES_PER_ROUND = 10;
-  // A node that is catching up appends faster than requests arrive, and would be a slow leader.
-  private static final long MIN_READY_NS = TimeUnit.SECONDS.toNanos(1);
   // Long enough for a change to show in the reports of both nodes.
   private static final long TRANSFER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(350);
   // A token bucket for new assignments. Overload distorts the shares, and moves cannot remove it.
@@ -83,9 +82,10 @@ public final class LoadBalancer {
   private final LeaderSlowStart slowStart = new LeaderSlowStart();
   private final RateLimiter planLimiter;
   private final RateLimiter urgentPlanLimiter;
+  private final Readiness readiness;
+  private Readiness.State state = Readiness.State.WAITING;
   private long sampleCount;
   private long roundStartLeaderCount;
-  private long unreadyTimeNs;
   private long changeTimeNs;
   private OptionalLong loadedTimeNs = OptionalLong.empty();
 
@@ -98,11 +98,11 @@ public final class LoadBalancer {
     this.cluster = cluster;
     loopMeter = new LoopMeter(host.getEventLoops());
     exchange = new LoadExchange(host, this::onReport);
-    unreadyTimeNs = loop.getTimeNs();
-    changeTimeNs = unreadyTimeNs;
-    planLimiter = new RateLimiter(PLANS_PER_SECOND, PLAN_BURST_NS, unreadyTimeNs);
+    changeTimeNs = loop.getTimeNs();
+    readiness = new Readiness(changeTimeNs);
+    planLimiter = new RateLimiter(PLANS_PER_SECOND, PLAN_BURST_NS, changeTimeNs);
     urgentPlanLimiter =
-        new RateLimiter(URGENT_PLANS_PER_SECOND, URGENT_PLAN_BURST_NS, unreadyTimeNs);
+        new RateLimiter(URGENT_PLANS_PER_SECOND, URGENT_PLAN_BURST_NS, changeTimeNs);
   }
 
   /** Balances whenever the node's logs grow by at least {@code minBytesPerSecond}. */
@@ -129,10 +129,9 @@ public final class LoadBalancer {
     // a move would delay again.
     boolean tookOver =
         leaderCount - roundStartLeaderCount > cluster.getConfig().getPeers(node.id()).size();
-    if (tookOver || !samples.stream().allMatch(ReplicaLoad::ready)) {
-      unreadyTimeNs = nowNs;
-    }
-    if (nowNs - unreadyTimeNs < MIN_READY_NS) {
+    boolean replicasReady = !tookOver && samples.stream().allMatch(ReplicaLoad::ready);
+    state = readiness.updateState(replicasReady, !exchange.getPeerLoads().isEmpty(), nowNs);
+    if (state == Readiness.State.WAITING) {
       meter.reset(samples, nowNs);
     } else {
       meter.addSample(samples, nowNs);
@@ -162,6 +161,9 @@ public final class LoadBalancer {
     }
     List<ShardLoad> assignment = findPeerAssignment(local).orElseGet(() -> planAssignment(local));
     moveReplicas(samples, assignment);
+    if (state != Readiness.State.READY) {
+      return;
+    }
     exchange.sendReport(
         applyAssignment(local, assignment), cluster.getConfig().getPeers(node.id()));
     if (loop.getTimeNs() - changeTimeNs > TRANSFER_DELAY_NS) {
@@ -191,14 +193,16 @@ public final class LoadBalancer {
         exchange.getPeerLoads().values().stream().filter(local::hasSameShardsAndLoops).toList();
     LoopPlanner.Plan plan = LoopPlanner.assignLoops(local, peers);
     RateLimiter limiter = plan.isUrgent() ? urgentPlanLimiter : planLimiter;
-    if (plan.shards().equals(local.shards()) || !limiter.hasUnit(loop.getTimeNs())) {
+    // The peers do not copy the plan of a backlogged node, which costs forwarding between threads.
+    boolean isAllowed = plan.isUrgent() || state == Readiness.State.READY;
+    if (!isAllowed || plan.shards().equals(local.shards()) || !limiter.hasUnit(loop.getTimeNs())) {
       return local.shards();
     }
     limiter.acquireUnits(1, loop.getTimeNs());
     return plan.shards();
   }
 
-  /** Returns a load without shards unless the node is ready and busy enough to measure. */
+  /** Returns a load without shards while the node waits, or is too idle to measure. */
   private NodeLoad measureLoad(List<ReplicaLoad> samples) {
     long nowNs = loop.getTimeNs();
     NodeLoad load = getLoad(samples);
