@@ -48,4 +48,7 @@ at 475 to 565 MB/s. Log syncs then took 12 and 30 ms on average in the two runs 
 with syncs of 1 to 5 ms, and the loops were about 65% busy. That second cause is not known. These runs precede the larger writes of the log, the fixed heaps and the rule that [keeps leaders on a slow shared disk](zone-loss-and-return.md).
 
 The limit depends on the host. On another, three synced writers of 73 MB/s and three background writers of 111 MB/s kept their 552 MB/s for 115 s, with five seconds at 400 to 490 MB/s and no synced write over 70 ms late.
-From second 58 on, the background writers paused while syncs took over 4 ms. That machine was too busy for a burst, and the flow has not run on separate disks.
+From second 58 on, the background writers paused while syncs took over 4 ms. The flow has not run on separate disks.
+
+Three later bursts of mixed IDs on that second host fell behind within 5 s, beside other work that took 2 to 9 cores. In the quietest, the disk took 460 to 610 MB/s for 100 s with writes of at most 0.6 ms,
+and a [frozen assignment of loops](../bugs/matching/frozen-loop-assignment.md) kept the backlog.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IndexSegmentTest {
   private static final HistoryLayout LAYOUT = HistoryConfig.SMALL.layout();
@@ -64,6 +65,16 @@ class IndexSegmentTest {
   @Test
   void shouldDetectAValidPageThatOverwroteAnotherAfterARestart() {
     overwriteFirstPageWithSecond(writeEqualPages(SHARD, ID, IndexSegment.LATEST_VERSION));
+
+    assertThatThrownBy(segment::loadFile).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No checksum in a file from before cluster version 6 covers a position",
+      withExceptions = AssertionError.class)
+  void shouldDetectAValidPageThatOverwroteAnotherInALegacyFileAfterARestart() {
+    overwriteFirstPageWithSecond(writeEqualPages(SHARD, ID, IndexSegment.LEGACY_VERSION));
 
     assertThatThrownBy(segment::loadFile).isInstanceOf(CorruptDataException.class);
   }

@@ -50,8 +50,8 @@ import org.slf4j.LoggerFactory;
  * <p>Shares are averaged over 5 s. A shard's average starts again if its share is 8 points too high
  * for 600 ms, or 18 points in three samples, which take 60 ms in a burst. One shard decides its
  * requests on one loop. A node that takes over a failed node's shards moves nothing for a second,
- * while their backlogs drain. If no node has been {@linkplain Readiness ready} for 3 s, each carries
- * out the urgent plans for its own loops.
+ * while their backlogs drain. If no node has been {@linkplain Readiness ready} for 3 s, each
+ * carries out the urgent plans for its own loops.
  *
  * <p>Loop {@code i} of a node talks to loop {@code i} of its peers. A node forwards between its
  * threads whatever arrives on a loop that does not own the shard. Gateways and the ledger connect
