@@ -17,7 +17,7 @@ At 3M/s with 2% retries of any age, searches take 12% of the matching loops, abo
 
 | Option | Verdict |
 |---|---|
-| A pooled reader keeps the index entries that lookups have read | Chosen. It removes the second row, 1.2% of the loops, for 24 B a block that is searched. The heap budget counts them. |
+| A pooled reader keeps the index entries that lookups have read | Chosen. In profiles of `RESENDS` on one thread, the second row fell from 13% of a search to 5%. That is 1% of the loops, for 24 B a block. The heap budget counts them. |
 | No `cachestat` before a read that will probably hit | Not built. At most 1.5% of the loops, and a miss would start I/O from a loop. |
 | Decode columns only up to the request | Not built. About 0.4% by the profile. |
 

@@ -32,7 +32,12 @@ One pair each at 3M/s on 32 quiet EPYC vCPUs, with the second option. Both build
 | | With | 1 | 3.00 | 388 to 582 | 1,243 | 4,850 | 340 |
 
 So the rule serves the hot shard, and creates no capacity: on that host nearly every loop was full with it. In the last run, one node's loops were all full and a node counted as slow.
-I did not record whether the rule had caused that.
+I did not record whether the rule had caused that, and the chosen option was not run with `wide-books`.
+
+## Cost
+
+In an overload, the drafts take time from the node's other loops, so the hot shard's backlog moves to other shards. In `resends`, the median shard's p99 rose from 0.7 to 3.9 s.
+The hot shard's share of the served bytes also rises, until it gets a loop of its own. In that run, this loop was 45 to 79% busy on the three nodes while nearly all others were full.
 
 ## Wrong guesses
 
