@@ -51,4 +51,4 @@ The limit depends on the host. On another, three synced writers of 73 MB/s and t
 From second 58 on, the background writers paused while syncs took over 4 ms. The flow has not run on separate disks.
 
 Three later bursts of mixed IDs on that second host fell behind within 5 s, beside other work that took 2 to 9 cores. In the quietest, the disk took 460 to 610 MB/s for 100 s with writes of at most 0.6 ms,
-and a [frozen assignment of loops](../bugs/matching/frozen-loop-assignment.md) kept the backlog.
+and a [frozen assignment of loops](../bugs/matching/frozen-loop-assignment.md) kept the backlog. In two of them, and in one after that fix, the load generator paused for 2.4 to 6.3 s in collections. It ran with `--reserve 64` and `-Xms6g`.

@@ -21,8 +21,8 @@ A throwaway benchmark gave one leader 2M rising IDs of 1,000 firms, and then a p
 | Two interleaved counters | 45 to 51 | 0.7 to 1.4 |
 | Random numbers below 2^40 | 58 to 136 | 0.9 to 1.4 |
 
-So such an ID still costs a leader about 0.4 µs more than a random one, of which 0.2 is a cache miss in the filter. The reproduction's shard accepted 674,000 orders/s on day 1 and 317,000 on day 2 with the first version.
-That version took 1.8 µs for two counters: it added indexed IDs to the filter too, and searched the spans after each false positive of the index.
+So such an ID still costs a leader about 0.4 µs more than a random one, of which 0.2 is a cache miss in the filter. On day 2, the reproduction's shard accepted 426,000, 623,000 and 604,000 orders/s, and 495,000 and 641,000 without the late orders.
+The first version took 1.8 µs for two counters: it added indexed IDs to the filter too, and searched the spans after each false positive of the index.
 
 | Option that lost | Why |
 |---|---|

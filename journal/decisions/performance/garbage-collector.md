@@ -101,4 +101,4 @@ fifth, the node allocated 2.7 GB of large arrays beside 2.5 GB of small objects.
 | `-XX:G1MixedGCCountTarget=1`, with [fewer bytes](../history/bytes-of-unordered-ids.md) | 8 GiB | 37, 56, at most 40 |
 
 Matching nodes now have that option, and a young generation of at most 20%. With the fixed heap of 12 GiB, that is the size with which these runs were made. The option's mixed collections took 27 to 43 ms.
-The combination with the larger heap was not timed on a quiet machine, and neither was `open`.
+With the larger heap, the longest pause in two overloaded bursts on a busy machine was 117 ms. That was not timed on a quiet machine, and neither was `open`.
