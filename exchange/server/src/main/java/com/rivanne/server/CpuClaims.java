@@ -18,10 +18,11 @@ final class CpuClaims {
   /** Lists the CPUs of a process that was started on only some of them, separated by commas. */
   static final String ALLOWED_CPUS_PROPERTY = "rivanne.allowedCpus";
 
+  /** A smaller machine cannot spare a CPU for the logs alone. */
+  static final int MIN_CPU_COUNT_FOR_LOG_CPU = 16;
+
   // The rest is for logs, workers, the compiler and the kernel.
   private static final double CLAIMABLE_SHARE = 0.82;
-  // A smaller machine cannot spare a CPU for the logs alone.
-  private static final int MIN_CPU_COUNT_FOR_LOG_CPU = 16;
 
   private static final BitSet ALLOWED_CPUS = readAllowedCpus();
 

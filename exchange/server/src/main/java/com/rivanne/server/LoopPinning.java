@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * which no CPU is left counts as one of the other threads.
  *
  * <p>All processes of a host together pin at most 82% of its CPUs, and keep their other threads on
- * the rest. Compiler and lookup threads may also use their node's pinned CPUs while they starve
- * there.
+ * the rest. Lookup threads may also use their node's pinned CPUs while they starve there, and so
+ * may compiler threads on a small machine.
  */
 public final class LoopPinning {
   // A smaller machine has too few CPUs left for the log, the workers and the compiler.
@@ -38,6 +38,7 @@ public final class LoopPinning {
   private static boolean started;
 
   private final CpuClaims claims;
+  private final int cpuCount = CpuClaims.getAllowedCpus().cardinality();
   private final BitSet loopCpus;
   private final Set<Integer> loopThreadIds = new HashSet<>();
   private Map<Integer, String> namesByThreadId = Map.of();
@@ -124,7 +125,7 @@ public final class LoopPinning {
     long previousRunQueueNs = urgentRunQueueNs;
     urgentRunQueueNs =
         namesByThreadId.entrySet().stream()
-            .filter(thread -> isUrgent(thread.getValue()))
+            .filter(thread -> isUrgent(thread.getValue(), cpuCount))
             .mapToLong(thread -> RunQueueTime.readThreadNs(thread.getKey()))
             .sum();
     urgentCpus = (BitSet) unclaimedCpus.clone();
@@ -134,7 +135,7 @@ public final class LoopPinning {
   }
 
   private BitSet selectCpus(String threadName) {
-    if (isUrgent(threadName)) {
+    if (isUrgent(threadName, cpuCount)) {
       return urgentCpus;
     }
     if (isLogWriter(threadName) && !logCpus.isEmpty()) {
@@ -152,8 +153,14 @@ public final class LoopPinning {
     return threadName.startsWith("wal-");
   }
 
-  /** When the compiler or the lookups have a backlog, the loops are slow until it is gone. */
-  private static boolean isUrgent(String threadName) {
-    return threadName.contains("CompilerThre") || threadName.startsWith("foreground");
+  /**
+   * When the lookups have a backlog, the loops are slow until it is gone. The compiler has one at
+   * every step to a burst, and would then take half of a busy loop's CPU for seconds. It needs that
+   * CPU only where the logs' writers compete for the shared ones; see
+   * journal/decisions/consensus/spare-capacity.md.
+   */
+  static boolean isUrgent(String threadName, int cpuCount) {
+    return threadName.startsWith("foreground")
+        || (threadName.contains("CompilerThre") && cpuCount < CpuClaims.MIN_CPU_COUNT_FOR_LOG_CPU);
   }
 }
