@@ -8,4 +8,5 @@
   replica's now logs `leadership_given_up`.
 - **Test.** `DiskHealthTest.shouldKeepTheLeaderWhileASharedDiskDelaysEveryLog`.
 - **Cost.** Where every follower is over 50 ms behind, a stopping or unhealthy leader hands over a second later.
+- **Still open.** In the one full-size run afterwards, on a machine with other work, one node still gave up its 22 leaders as `unhealthy`, and another one leader.
 - **Wrong guesses.** The heap's estimate, and the balancer's idle timeout. And a stall of all disks at the same instant moves nothing, so the first test passed without the fix.

@@ -33,11 +33,32 @@ One run each on 32 vCPUs, in turn, with both changes and fixed heaps. Times are 
 The start's change acts alone in the third column, and the scans' in the fourth. The steal differs, so the third is weak evidence.
 
 **The cost is slower scans on a saturated machine.** The survivors scanned with 1.3 cores instead of 2 to 2.5. The sessions that returned to `gateway-1` shared the old reader's passes, and got their fills 39 s late, against 54 s before.
+Later changes of the scans themselves [reduced that](../../runs/zone-loss-and-return.md#after-the-changes) to between 3 and 12 s.
+
+## The compiler at the step
+
+The step to a burst starts about 200 compilations in each matching node. After a second of waiting, the compilers [were let onto the loops' CPUs](../performance/stalls.md#the-compiler-preempted-the-loops), and the loops then waited
+1 to 2.6 cores' worth. That backlog lasted into the zone's loss. One build ran with and without the rule for compilers, in turn, with 24 to 37 s of steal. These are the p99 of the first seconds, in ms:
+
+| Run | Compilers may preempt loops | They may not |
+|---|---|---|
+| Seed 5, with the loss in the fifth second | 93, 1,466, 4,915, 4,325 | 63, 112, 55, 52 |
+| Seed 298873254 | 90, 1,212, 3,064, 3,441, 2,834, 2,089 | 81, 123, 47, 244, 1,180, 1,630 |
+| Seed 9 | 47, 251, 1,147, 2,228, 2,376, 1,843 | 111, 137, 61, 1,761, 4,227, 3,867 |
+
+They now stay on the shared CPUs of a machine with 16 or more. **That is a partial gain, and the third run is worse.** Two of these three runs stalled from the fourth second, with short commits and no wait of the loops, for a cause that I did not
+find. The workers waited 4 to 5 cores' worth, so a starved writer of history is one suspect, and a method that waits for the compiler another. A smaller machine keeps the rule, since confinement [once collapsed](../performance/polling.md) without a CPU for the logs.
+Lookups keep it everywhere, and the compilers' wait no longer triggers it for them.
 
 ## A slow log
 
 A batch of the log ended at 1 MiB, so syncs of 50 ms allowed 20 MB/s. The burst appends 36. A batch now holds 4 MiB, which is written with one system call.
 No limit at all was not tried: the buffers would then follow the backlog.
+
+With one node dead and a second slow for 7 s, the mean sync fell from 300 to 75 ms, and two runs refused nothing. Their p99 still rose from about 350 to 1,800 ms, against 19,000 with only the other changes. Commits took 88 ms, so the rest
+is a queue before the leader. I suspect a client's window of 16,384 requests for a shard, or the two busy gateways, and tested neither.
+
+A node also counted a peer that had only just restarted. Its slow syncs then made it give all its leaders to the third node, although each commit still needed its log. A node now announces its delay only once it has caught up. That was shown in the simulator only.
 
 ## Wrong guesses
 

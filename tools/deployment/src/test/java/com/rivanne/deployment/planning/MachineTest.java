@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MachineTest {
   private final Machine machine = new Machine(32, 128L << 30);
@@ -59,6 +60,14 @@ class MachineTest {
           .as(node.name())
           .isEqualTo(findSizeMib(options, "-Xmx"));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cluster with fewer than 64 shards starts with heaps that can grow inside a pause",
+      withExceptions = AssertionError.class)
+  void shouldFixTheHeapsOfASmallerCluster() {
+    assertThat(readSizeMib("-Xms", 16)).isEqualTo(readSizeMib("-Xmx", 16));
   }
 
   /** A node with 64 shards uses 300 MiB after 2,000,000 requests, without any resting order. */
