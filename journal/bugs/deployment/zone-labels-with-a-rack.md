@@ -6,8 +6,8 @@
 
 **Cause.** Release 0.4.0 split the label into two keys, and left the edit to the operator.
 
-**Fix.** A zone without a rack is split at its first `/`, wherever a label comes from.
+**Open; a fix was undone.** `311a15e2` split a zone without a rack at its first `/`, and took the error for zones that are really named `us/east` to be on the safe side. An independent test (a model) showed otherwise:
+`deploy` accepted two of three matching nodes in `us/east` if only one had a rack, and refused four valid zones. Release 0.4.0 allows such names, and its file has the same text for both meanings.
+An exact fix has to ask the operator once, and record the answer.
 
-**Test.** `ZoneRuleTest.shouldReadTheZoneAndRackOfAnEarlierReleasesLabel`.
-
-**Cost.** Zones that are really named `us/east` and `us/west`, and have no racks, count as one until they are renamed. That error is on the safe side.
+**Test.** `ZoneRuleTest.shouldReadTheZoneAndRackOfAnEarlierReleasesLabel` is expected to fail.

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param clientPort null unless the node is a gateway
  * @param incarnation how often the node has been replaced
  * @param replacementId a random number that distinguishes replacements with equal incarnations, or
- *     0
+ *     0 <<<<<<< ours
  * @param zone null if the node has none, and then fails by itself. Without a {@code rack}, a value
- *     such as {@code east/r1} gives both.
+ *     such as {@code east/r1} gives both. =======
+ * @param zone null if the node has none, and then fails by itself >>>>>>> theirs
  * @param rack a failure domain within the zone, or null
  */
 public record NodeAddresses(
@@ -34,12 +35,6 @@ public record NodeAddresses(
 
   public NodeAddresses {
     listeners = Map.copyOf(listeners);
-    // Releases before 0.4.0 stored both labels in the zone.
-    int separatorIndex = zone == null || rack != null ? -1 : zone.indexOf('/');
-    if (zone != null && separatorIndex > 0 && separatorIndex < zone.length() - 1) {
-      rack = zone.substring(separatorIndex + 1);
-      zone = zone.substring(0, separatorIndex);
-    }
   }
 
   public NodeAddresses(

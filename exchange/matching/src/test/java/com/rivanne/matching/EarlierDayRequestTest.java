@@ -102,9 +102,6 @@ class EarlierDayRequestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The late ID extends the firm's range of unindexed IDs into the new day",
-      withExceptions = AssertionError.class)
   void shouldRarelySearchForRestartedIdsAfterAnOrderHasCrossedTheClose() {
     submitOrders(1, 1, ORDERS_PER_DAY);
     announceDays(1, 0);

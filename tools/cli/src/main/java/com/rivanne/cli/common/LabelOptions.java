@@ -37,20 +37,15 @@ public final class LabelOptions {
     if (zone != null && rack == null && !isNewZone && hasOnlyRacks(deployment)) {
       return addresses.withLabels(null, FailureDomains.parseLabel(zone));
     }
-    NodeAddresses labelled =
-        addresses.withLabels(
-            zone == null ? addresses.zone() : FailureDomains.parseLabel(zone),
-            rack == null ? null : FailureDomains.parseLabel(rack));
-    String newZone = labelled.zone();
+    String newZone = zone == null ? addresses.zone() : FailureDomains.parseLabel(zone);
     List<String> knownZones = deployment.listZones();
     if (zone != null && !isNewZone && !knownZones.isEmpty() && !knownZones.contains(newZone)) {
       throw new InputException(
           "no node is in zone '%s'; the zones are %s; pass --new-zone to create it"
               .formatted(newZone, String.join(", ", knownZones)));
     }
-    return labelled.rack() == null && Objects.equals(newZone, addresses.zone())
-        ? addresses
-        : labelled;
+    String keptRack = Objects.equals(newZone, addresses.zone()) ? addresses.rack() : null;
+    return addresses.withLabels(newZone, rack == null ? keptRack : FailureDomains.parseLabel(rack));
   }
 
   private static boolean hasOnlyRacks(Deployment deployment) {
