@@ -12,10 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param clientPort null unless the node is a gateway
  * @param incarnation how often the node has been replaced
  * @param replacementId a random number that distinguishes replacements with equal incarnations, or
- *     0 <<<<<<< ours
- * @param zone null if the node has none, and then fails by itself. Without a {@code rack}, a value
- *     such as {@code east/r1} gives both. =======
- * @param zone null if the node has none, and then fails by itself >>>>>>> theirs
+ *     0
+ * @param zone null if the node has none, and then fails by itself
  * @param rack a failure domain within the zone, or null
  */
 public record NodeAddresses(
