@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.InstrumentConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
 import com.rivanne.protocol.Reason;
@@ -80,6 +81,8 @@ class MixedBuildsTest {
     SimulatedNode node = scenario.getMembers(0).getFirst();
 
     submitToAlteredLeader(node);
+    // The successor's reports would contradict this leader's, which is the next test's open bug.
+    scenario.cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::killProcess);
 
     waitForProblem(node.getName() + " has halted shard 0", "differs from the majority's");
   }
