@@ -61,3 +61,16 @@ Files that only gained tests are omitted. Nobody has reviewed the restorations i
 | `FlowRecorder` | The benchmark counts before its first order under a new credit limit |
 | `RequestRoutingTest`, `ControlScenarioTest`, `FixResendTest`, `GracePeriodScenarioTest`, `WallClockScenarioTest`, `ReopenTest`, `IndexSegmentTest` | Share their set-up with new cases |
 | `FakeVenue`, `SocketOffloaderTest`, `StaleCutTest`, `ClusterClockTest`, `ClusterStatusTest`, `NodeStatusBuilder`, `ApiOperations`, `TestShard`, the simulator's hosts and nodes | Fixtures and constructors follow the code |
+
+## With the speed work and the remaining wrong answers
+
+Independent tests (models) read these changes, unless the row says otherwise.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `RetryModelTest` | Lost its wide exemptions, and gained interfaces, clocks and an upgrade | Stricter. After a refusal it does not require that equal terms execute. |
+| `FixRebuiltRetryTest`, `UnconfirmedRequestsTest` | A refused retry must stay refused on the next day, where it had to execute | **Looser** for a refusal that outlasts a close |
+| `TradingDaysTest` | The retry of an executed order gets its first result | **Looser:** that case no longer checks that a rejection outlasts an archiving |
+| `FixShardOutageTest`, `GracePeriodScenarioTest`, `FixGracePeriodTest`, `FixDisconnectTest`, `FixReconnectTest` | Five expected failures pass | As strict |
+| `EarlierSchemaTest`, `CreditPropertiesTest`, `CreditVenue`, `StaleCutTest`, `FakeMatchingNode`, `IndexSegmentTest`, `IdSchemeChangeTest` | Follow the new messages and formats | As strict or stricter |
+| `credit.pml` | Covers a raised cap and a skipped shard | Not reviewed |
