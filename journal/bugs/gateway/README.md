@@ -25,3 +25,4 @@
 - [A gateway with an old copy of the credentials called a valid token invalid](valid-token-called-invalid.md)
 - [A gateway that reached a restarted leader late lost its clients' orders](late-gateway-cancels-orders.md)
 - [An earlier client silently missed a bust](bust-hidden-from-earlier-clients.md)
+- [A burst on separate machines was 19 times slower than its limit](latency-on-separate-machines.md)

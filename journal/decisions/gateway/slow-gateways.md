@@ -27,6 +27,7 @@ took 77 to 163 ms for a request where the median one took 18 to 25. One gateway 
 ## Costs and limits
 
 - A move costs what a return costs: new requests wait for the outstanding results, for up to 1 s, and the shards read the session's recent reports again.
+- [At full size](../../runs/write-turns.md#two-slow-gateways), 70% of the sessions left within 11 s and 94% within 31 s, but the p99 stayed at 0.55 s.
 - A session that is alone on its loop cannot tell its own backlog from a slow gateway. It may then move for nothing, but each move doubles the time until the next.
 - Sessions with cancel-on-disconnect stay, because a reconnect could exceed their grace period. So do all sessions of a gateway that is slower by less than 100 ms, or only on its links to the shards.
 
