@@ -25,7 +25,6 @@ The indication does not anticipate that. An order that got its credit keeps it u
 
 **Wrong guesses.** The first version asked for one sum for all of a firm's orders, and cancelled from the order at which the sum passed the limit. That cancelled a later order which fitted once an earlier one was gone.
 It also cancelled a small market buy while a large one, which had raised the price, still waited for its count.
-The 50 epochs at first also ran while another auction of the shard had the firm's reservation, which cancelled orders that fitted if the cap was low.
 
 ## A bust
 

@@ -31,8 +31,7 @@ import org.agrona.collections.Long2LongHashMap;
  * by the shard's event loop.
  *
  * <p>A resting order counts at its limit price. A market order or a sell that enters an auction can
- * trade above that, so it counts at least at the reference price until the auction ends. An {@link
- * AuctionLimitCheck} raises that to the auction's price.
+ * trade above that, so it counts at least at the reference price until the auction ends.
  */
 final class ExposureTracker implements ShardCredit.OpenOrders {
   private static final int BUY = Side.BUY.getCode();
@@ -129,12 +128,6 @@ final class ExposureTracker implements ShardCredit.OpenOrders {
       removeQuantity(order, orders.getRemainingQuantity(order));
       removeAuctionPrice(order);
     }
-  }
-
-  /** Makes a resting order of a limited firm count at a higher price until its auction ends. */
-  void raiseCountedPrice(int order, long price) {
-    changeOpenValue(order, (price - getCountedPrice(order)) * orders.getRemainingQuantity(order));
-    putAuctionPrice(orders.getInstrumentId(order), orders.getOrderId(order), price);
   }
 
   /** Records a fill at the limit price of the order that rested. */

@@ -70,7 +70,7 @@ final class MatchingEngine {
     selfTradeGuard = new SelfTradeGuard(preview, canceller);
     riskChecker = new RiskChecker(valuer);
     controls = new OrderControls(markets, preview, riskChecker, canceller);
-    var effects = new ShardAuctionEffects(markets, trades, canceller, exposures, riskChecker);
+    var effects = new ShardAuctionEffects(markets, trades, canceller, exposures);
     auctions =
         new Auctions(markets.getMarkets(), markets::findMarket, orders, history, epochs, effects);
   }

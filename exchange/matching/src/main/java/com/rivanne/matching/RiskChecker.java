@@ -35,15 +35,6 @@ final class RiskChecker {
     return active && blockedFirms.getValue(firm) != 0;
   }
 
-  boolean hasValueLimits() {
-    return !maxValues.isEmpty();
-  }
-
-  boolean exceedsValueLimit(int firm, long price, long quantity) {
-    long maxValue = maxValues.getValue(firm);
-    return maxValue != 0 && price > maxValue / quantity;
-  }
-
   /** Returns the limit that the previewed {@code request} violates, or {@link Reason#NONE}. */
   Reason checkOrder(OrderRequest request, OrderBook book) {
     return active ? findViolation(request, book) : Reason.NONE;

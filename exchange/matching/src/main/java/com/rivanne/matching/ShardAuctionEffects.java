@@ -1,20 +1,11 @@
 package com.rivanne.matching;
 
 import com.rivanne.matching.auction.AuctionEffects;
-import com.rivanne.matching.auction.LimitCheck;
 import com.rivanne.protocol.CancelCause;
-import com.rivanne.protocol.Side;
 
-/**
- * Connects a shard's auctions to its history, settlement, limits and bands. Owned by the shard's
- * loop.
- */
+/** Connects a shard's auctions to its history, settlement and bands. Owned by the shard's loop. */
 record ShardAuctionEffects(
-    Markets markets,
-    TradeRecorder trades,
-    OrderCanceller canceller,
-    ExposureTracker exposures,
-    RiskChecker riskChecker)
+    Markets markets, TradeRecorder trades, OrderCanceller canceller, ExposureTracker exposures)
     implements AuctionEffects {
   @Override
   public void onAuctionFill(
@@ -25,17 +16,6 @@ record ShardAuctionEffects(
   @Override
   public void cancelOrder(int order) {
     canceller.cancelUnsolicited(order, CancelCause.UNFILLED);
-  }
-
-  @Override
-  public LimitCheck startLimitCheck(
-      int instrumentId, Side side, long price, long volume, boolean mayWait) {
-    return new AuctionLimitCheck(this, instrumentId, side, price, volume, mayWait);
-  }
-
-  @Override
-  public boolean hasRecentCreditCount() {
-    return exposures.getCredit().hasRecentCount();
   }
 
   @Override

@@ -11,10 +11,15 @@ import static com.rivanne.protocol.Reason.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.ClusterConfig;
+import com.rivanne.cluster.control.AuctionCommand.EndAuctions;
+import com.rivanne.cluster.control.AuctionCommand.StartAuctions;
+import com.rivanne.cluster.control.FirmControl;
 import com.rivanne.cluster.control.Listing;
 import com.rivanne.cluster.control.ShardCommand.ExtendListing;
 import com.rivanne.cluster.control.ShardCommand.SetCreditLimits;
+import com.rivanne.cluster.control.ShardCommand.SetFirmControl;
 import com.rivanne.codec.ClusterVersions;
+import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.Limits;
@@ -26,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With the default cap no order passes a limit, and no order that fits is rejected. */
 class CreditBoundTest {
@@ -268,6 +274,40 @@ class CreditBoundTest {
     }
 
     assertThat(reason).isEqualTo(CREDIT_LIMIT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A sell has no maximum; see journal/bugs/matching/limits-at-the-auction-price.md",
+      withExceptions = AssertionError.class)
+  void shouldStayWithinTheLimitWhenAnAuctionEndsAboveItsReferencePrice() {
+    TestShard shard = venue.getShard(0);
+    venue.setGrossLimit(LIMIT, DEFAULT_CAP);
+    shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
+    venue.submitUntilFinal(0, createSell("a", LIMIT / 100, 100));
+    shard.submitRequest(createBuy("bid", LIMIT, 200).setFirm(2));
+
+    shard.applyCommand(new EndAuctions(List.of(shard.getStatus(0).auction().id())));
+
+    assertThat(venue.sumExposure(1).gross()).isLessThanOrEqualTo(LIMIT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A sell has no maximum; see journal/bugs/matching/limits-at-the-auction-price.md",
+      withExceptions = AssertionError.class)
+  void shouldStayWithinTheValueLimitWhenAnAuctionEndsAboveItsReferencePrice() {
+    TestShard shard = venue.getShard(0);
+    shard.applyCommand(new SetFirmControl(FirmSet.of(1), FirmControl.MAX_ORDER_VALUE, LIMIT));
+    shard.applyCommand(new StartAuctions(List.of(0), AuctionType.OPENING, 100));
+    shard.submitRequest(createSell("a", LIMIT / 100, 100));
+    shard.submitRequest(createBuy("bid", LIMIT, 200).setFirm(2));
+
+    shard.applyCommand(new EndAuctions(List.of(shard.getStatus(0).auction().id())));
+
+    assertThat(shard.takeReports())
+        .filteredOn(report -> report.getFirm() == 1)
+        .allMatch(report -> report.getPrice() * report.getQuantity() <= LIMIT);
   }
 
   @Test

@@ -1,14 +1,9 @@
 package com.rivanne.matching;
 
-import com.rivanne.matching.NaiveVenue.Order;
 import com.rivanne.protocol.Limits;
-import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** The price rule of docs/firms/auctions.md, step by step over a plain list of orders. */
 final class NaiveAuction {
@@ -85,41 +80,6 @@ final class NaiveAuction {
       price += tickSize;
     }
     return price;
-  }
-
-  /** {@code orders} are in time priority. */
-  static List<Order> sortByPriority(List<Order> orders, int instrumentId, Side side) {
-    long sign = side == Side.BUY ? -1 : 1;
-    return orders.stream()
-        .filter(order -> order.key.instrumentId() == instrumentId && order.terms.getSide() == side)
-        .sorted(
-            Comparator.comparingLong(
-                order ->
-                    order.terms.getPrice() == Prices.NONE
-                        ? Long.MIN_VALUE
-                        : sign * order.terms.getPrice()))
-        .toList();
-  }
-
-  /** Returns the orders of one side's {@code queue} that their value limits cancel next. */
-  static List<Order> selectOverLimit(
-      List<Order> queue, long price, long volume, ToLongFunction<OrderRequest> getMaxValue) {
-    List<Order> exceeding = new ArrayList<>();
-    for (Order order : queue) {
-      long quantity = Math.min(volume, order.getRemainingQuantity());
-      long maxValue = getMaxValue.applyAsLong(order.terms);
-      volume -= quantity;
-      if (quantity > 0
-          && order.terms.getPrice() < price
-          && maxValue != 0
-          && price * (order.filledQuantity + quantity) > maxValue) {
-        exceeding.add(order);
-      }
-    }
-    long largest = exceeding.stream().mapToLong(Order::getRemainingQuantity).max().orElse(0);
-    exceeding.removeIf(
-        order -> order.terms.getSide() == Side.BUY && 2 * order.getRemainingQuantity() <= largest);
-    return exceeding;
   }
 
   static long sumQuantity(List<Interest> orders, Side side, long price) {

@@ -1,12 +1,10 @@
 package com.rivanne.matching;
 
-import com.rivanne.cluster.control.PriceBand;
 import com.rivanne.cluster.control.VolatilityRanges;
 import com.rivanne.protocol.AuctionType;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 
 /**
@@ -106,17 +104,5 @@ final class NaiveMarket {
   private static boolean isWithin(long price, long reference, int basisPoints) {
     return reference == Prices.NONE
         || Math.abs(price - reference) * 10_000 <= reference * basisPoints;
-  }
-
-  static boolean isOutside(long price, PriceBand band) {
-    return band != null
-        && band.referencePrice() != Prices.NONE
-        && Math.abs(price - band.referencePrice()) * 10_000
-            > band.referencePrice() * band.basisPoints();
-  }
-
-  static boolean isPricedThrough(OrderRequest terms, PriceBand band) {
-    return isOutside(terms.getPrice(), band)
-        && (terms.getPrice() > band.referencePrice()) == (terms.getSide() == Side.BUY);
   }
 }

@@ -1,8 +1,5 @@
 package com.rivanne.matching;
 
-import static com.rivanne.matching.NaiveMarket.isOutside;
-import static com.rivanne.matching.NaiveMarket.isPricedThrough;
-
 import com.rivanne.cluster.control.AuctionCommand;
 import com.rivanne.cluster.control.AuctionId;
 import com.rivanne.cluster.control.FirmControl;
@@ -189,25 +186,11 @@ final class NaiveVenue {
       return;
     }
     if (price != Prices.NONE) {
-      long totalVolume = NaiveAuction.computeVolume(interests, price);
-      for (Side side : Side.values()) {
-        List<Order> exceeding =
-            NaiveAuction.selectOverLimit(
-                listByPriority(instrumentId, side),
-                price,
-                totalVolume,
-                terms -> getControl(terms, FirmControl.MAX_ORDER_VALUE));
-        if (!exceeding.isEmpty()) {
-          cancelOrders(exceeding::contains, CancelCause.UNFILLED);
-          endAuction(instrumentId);
-          return;
-        }
-      }
-      for (long volume = totalVolume; volume > 0; ) {
+      for (long volume = NaiveAuction.computeVolume(interests, price); volume > 0; ) {
         volume -=
             executeTrade(
-                listByPriority(instrumentId, Side.BUY).getFirst(),
-                listByPriority(instrumentId, Side.SELL).getFirst(),
+                findFirstOrder(instrumentId, Side.BUY),
+                findFirstOrder(instrumentId, Side.SELL),
                 price);
         restingOrders.removeIf(order -> order.status != OrderStatus.LIVE);
       }
@@ -222,8 +205,17 @@ final class NaiveVenue {
     market.remainingSealCount = 0;
   }
 
-  private List<Order> listByPriority(int instrumentId, Side side) {
-    return NaiveAuction.sortByPriority(restingOrders, instrumentId, side);
+  private Order findFirstOrder(int instrumentId, Side side) {
+    long sign = side == Side.BUY ? -1 : 1;
+    return restingOrders.stream()
+        .filter(order -> order.key.instrumentId() == instrumentId && order.terms.getSide() == side)
+        .min(
+            Comparator.comparingLong(
+                order ->
+                    order.terms.getPrice() == Prices.NONE
+                        ? Long.MIN_VALUE
+                        : sign * order.terms.getPrice()))
+        .orElseThrow();
   }
 
   private static boolean isDayLimit(OrderRequest terms) {
@@ -450,6 +442,18 @@ final class NaiveVenue {
         .filter(resting -> resting.key.equals(originalKey))
         .findAny()
         .orElse(null);
+  }
+
+  private static boolean isOutside(long price, PriceBand band) {
+    return band != null
+        && band.referencePrice() != Prices.NONE
+        && Math.abs(price - band.referencePrice()) * 10_000
+            > band.referencePrice() * band.basisPoints();
+  }
+
+  private static boolean isPricedThrough(OrderRequest terms, PriceBand band) {
+    return isOutside(terms.getPrice(), band)
+        && (terms.getPrice() > band.referencePrice()) == (terms.getSide() == Side.BUY);
   }
 
   private List<Order> findCounterpartiesInBand(OrderRequest terms) {

@@ -276,7 +276,6 @@ public final class Auctions {
     venue.writeTo(state);
     clock.writeDelays(state);
     markets.forEach(market -> state.writeByte(market.getNextPhase().ordinal()));
-    markets.forEach(market -> state.writeVarInt(market.getCreditWaitCount()));
     return writer -> writer.writeBytes(state);
   }
 
@@ -284,7 +283,6 @@ public final class Auctions {
     venue = VenueState.readFrom(reader);
     clock.restoreDelays(reader);
     markets.forEach(market -> market.setNextPhase(reader.readEnum(NextPhase.values())));
-    markets.forEach(market -> market.setCreditWaitCount(reader.readVarInt()));
   }
 
   private boolean hasVersion6Rules() {

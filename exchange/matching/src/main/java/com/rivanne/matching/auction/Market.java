@@ -40,8 +40,6 @@ public final class Market {
   // A time of the AuctionClock.
   private long endTime = NO_END;
   private boolean extensible;
-  // How often the current end has been put off for a credit count, while counts arrived.
-  private int creditWaitCount;
   private NextPhase nextPhase = NextPhase.DEFAULT;
   // Not replicated. It only saves a scan of the book.
   private boolean mayHaveAuctionOnlyOrders;
@@ -218,15 +216,6 @@ public final class Market {
   void setEnd(long time, boolean mayExtend) {
     endTime = time;
     extensible = mayExtend;
-    creditWaitCount = 0;
-  }
-
-  int getCreditWaitCount() {
-    return creditWaitCount;
-  }
-
-  void setCreditWaitCount(int value) {
-    creditWaitCount = value;
   }
 
   /** Starts the next auction, with the orders of any running one. */

@@ -27,9 +27,6 @@ final class Uncrosser {
   private static final int WORK_PER_CANCELLATION = 4;
   private static final int WORK_PER_FILL = 8;
   private static final int WORK_PER_PRICE = 256;
-  private static final int WORK_PER_LIMIT_STEP = 4;
-  // Orders that keep raising the price must not put off the end for ever.
-  private static final int MAX_CREDIT_WAIT_COUNT = 50;
 
   private final OrderStore orders;
   private final ShardHistory history;
@@ -102,10 +99,6 @@ final class Uncrosser {
     private final OrderBook book;
     private @Nullable AuctionIndication result;
     private @Nullable Scan valueScan;
-    // Buys come first, because their cancellation lowers the price, and so may save a sell.
-    private Side checkedSide = Side.BUY;
-    private @Nullable LimitCheck limitCheck;
-    private boolean limitsHold;
     private long remainingVolume;
     private final Scan remainderScan;
 
@@ -126,8 +119,6 @@ final class Uncrosser {
         result = outcome.indication();
         remainingVolume = result.getVolume();
         valueScan = createValueScan(outcome.maxMarketBuyQuantity());
-        checkedSide = Side.BUY;
-        limitsHold = !hasVersion6Rules;
         return extendAuction(result.getPrice());
       }
       if (valueScan != null) {
@@ -137,47 +128,12 @@ final class Uncrosser {
         }
         return false;
       }
-      if (!limitsHold) {
-        return checkLimits(result.getPrice());
-      }
       matchOrders(result.getPrice());
       if (remainingVolume > 0 || !remainderScan.runStep()) {
         return false;
       }
       finishAuction(result.getPrice());
       return true;
-    }
-
-    /** Returns true if the auction goes on, to end at a later seal. */
-    private boolean checkLimits(long price) {
-      int waitCount = market.getCreditWaitCount();
-      if (limitCheck == null) {
-        limitCheck =
-            effects.startLimitCheck(
-                market.getInstrumentId(),
-                checkedSide,
-                price,
-                remainingVolume,
-                waitCount < MAX_CREDIT_WAIT_COUNT);
-      }
-      remainingWork -= WORK_PER_LIMIT_STEP;
-      LimitCheck.Result verdict = limitCheck.runStep();
-      switch (verdict) {
-        case UNFINISHED -> {
-          return false;
-        }
-        case PASSED -> {
-          limitsHold = checkedSide == Side.SELL;
-          checkedSide = Side.SELL;
-        }
-        case CREDIT_QUEUED -> {}
-        case ORDERS_CANCELLED -> result = null;
-        case CREDIT_PENDING ->
-            market.setCreditWaitCount(waitCount + (effects.hasRecentCreditCount() ? 1 : 0));
-      }
-      limitCheck = null;
-      return verdict == LimitCheck.Result.CREDIT_PENDING
-          || verdict == LimitCheck.Result.CREDIT_QUEUED;
     }
 
     /** Is compiled by itself, so that a rare branch of {@link #runStep} does not discard it. */

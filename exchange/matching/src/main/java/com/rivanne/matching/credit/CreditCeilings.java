@@ -17,7 +17,6 @@ import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -80,58 +79,26 @@ final class CreditCeilings implements CreditRules {
     if (reservation == null && table.admitsIncrease(firm, side, value)) {
       return Reason.NONE;
     }
+    tradedValues.addPendingFills();
+    table.copyTradedValues(firm);
+    renewSkippedFirm(firm);
     long orderKey =
         BitMixer.extendDigest(request.getClientOrderId().getHash(), request.getInstrumentId());
-    tradedValues.addPendingFills();
     if (exceedsLocalLimit(firm, side, value)) {
       if (reservation != null && reservation.isOwner(orderKey)) {
         reservation.onOrderRejected(orderKey);
       }
       return Reason.CREDIT_LIMIT;
     }
-    return takeCredit(firm, side, value, orderKey)
-        ? Reason.NONE
-        : refuseOrder(firm, side, value, orderKey);
-  }
-
-  /** Returns whether {@code value} is known to exceed a limit, and reserves nothing. */
-  boolean exceedsLimit(int firm, int side, long value, long orderKey) {
-    tradedValues.addPendingFills();
-    Reservation reservation = reservations.findReservation(firm, side);
-    return exceedsLocalLimit(firm, side, value)
-        || (reservation != null
-            && exceedsTotals(firm, side, value, reservation)
-            && hasCurrentTotals(reservation, orderKey));
-  }
-
-  /** The firm must have a reservation for {@code side}. */
-  long getOwnerKey(int firm, int side) {
-    return Objects.requireNonNull(reservations.findReservation(firm, side)).getOwnerKey();
-  }
-
-  boolean hasRecentReport() {
-    return isRecent(reportTimesUs[0]);
-  }
-
-  /**
-   * Returns whether the ceilings and the grant cover {@code value}, and if so uses the grant. No
-   * fill may be pending.
-   *
-   * @param orderKey the same for each retry
-   */
-  boolean takeCredit(int firm, int side, long value, long orderKey) {
-    table.copyTradedValues(firm);
-    renewSkippedFirm(firm);
-    Reservation reservation = reservations.findReservation(firm, side);
     long excess =
         value - Math.max(0, Math.min(getHeadroom(firm, GROSS), getHeadroom(firm, NET + side)));
-    if (excess > (reservation == null ? 0 : reservation.getGrantedValue())) {
-      return false;
+    if (excess <= (reservation == null ? 0 : reservation.getGrantedValue())) {
+      if (reservation != null) {
+        useGrant(firm, side, reservation, orderKey, reservation.isOwner(orderKey) ? value : excess);
+      }
+      return Reason.NONE;
     }
-    if (reservation != null) {
-      useGrant(firm, side, reservation, orderKey, reservation.isOwner(orderKey) ? value : excess);
-    }
-    return true;
+    return refuseOrder(firm, side, value, orderKey);
   }
 
   void applyCount(CreditCount count, int tradingDay) {
@@ -256,10 +223,11 @@ final class CreditCeilings implements CreditRules {
     setCeiling(firm, NET + side, table.getCeiling(firm, NET + side) + value);
   }
 
-  Reason refuseOrder(int firm, int side, long value, long orderKey) {
+  private Reason refuseOrder(int firm, int side, long value, long orderKey) {
     Reservation reservation = reservations.addReservation(firm, side);
     boolean exceedsTotals = exceedsTotals(firm, side, value, reservation);
-    if (exceedsTotals && hasCurrentTotals(reservation, orderKey)) {
+    if (exceedsTotals
+        && isRecent(reportTimesUs[reservation.hasTotalsAfterRefusal(orderKey) ? 0 : 2])) {
       reservation.onOrderRejected(orderKey);
       return Reason.CREDIT_LIMIT;
     }
@@ -271,10 +239,6 @@ final class CreditCeilings implements CreditRules {
       reservation.requestCredit(orderKey, value);
     }
     return Reason.CREDIT_PENDING;
-  }
-
-  private boolean hasCurrentTotals(Reservation reservation, long orderKey) {
-    return isRecent(reportTimesUs[reservation.hasTotalsAfterRefusal(orderKey) ? 0 : 2]);
   }
 
   private boolean isRecent(long timeUs) {

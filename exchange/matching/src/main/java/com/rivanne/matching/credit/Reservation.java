@@ -83,10 +83,6 @@ final class Reservation {
     return usedValue;
   }
 
-  long getOwnerKey() {
-    return ownerKey;
-  }
-
   boolean isOwner(long orderKey) {
     return orderKey == ownerKey;
   }

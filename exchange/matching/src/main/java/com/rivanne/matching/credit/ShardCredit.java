@@ -13,7 +13,6 @@ import com.rivanne.protocol.FirmExposure;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
-import com.rivanne.protocol.Side;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.BitSet;
 import java.util.Objects;
@@ -115,38 +114,6 @@ public final class ShardCredit {
     return rules.admitIncrease(request, value);
   }
 
-  /** Returns whether an auction that adds {@code value} is known to exceed a limit of the firm. */
-  public boolean exceedsLimitInAuction(int firm, Side side, int instrumentId, long value) {
-    return ((CreditCeilings) rules)
-        .exceedsLimit(firm, side.getCode(), value, getAuctionKey(instrumentId));
-  }
-
-  /**
-   * Returns whether the shard holds the credit for a {@code value} that an auction's price adds,
-   * and if so takes it. Needs cluster version 6.
-   */
-  public boolean admitInAuction(int firm, Side side, int instrumentId, long value) {
-    return ((CreditCeilings) rules)
-        .takeCredit(firm, side.getCode(), value, getAuctionKey(instrumentId));
-  }
-
-  /**
-   * Asks the ledger for a {@code value} that {@link #admitInAuction} would not admit. Returns false
-   * if the reservation serves another auction first.
-   */
-  public boolean requestInAuction(int firm, Side side, int instrumentId, long value) {
-    var ceilings = (CreditCeilings) rules;
-    long key = getAuctionKey(instrumentId);
-    ceilings.refuseOrder(firm, side.getCode(), value, key);
-    long ownerKey = ceilings.getOwnerKey(firm, side.getCode());
-    return ownerKey == key || ownerKey >= 0 || ownerKey < getAuctionKey(Integer.MAX_VALUE);
-  }
-
-  /** Returns whether the latest count is recent, and has renewed the caps. */
-  public boolean hasRecentCount() {
-    return chain.capsRenewed && ((CreditCeilings) rules).hasRecentReport();
-  }
-
   /** The resting orders of a shard. */
   public interface OpenOrders {
     /** Adds the orders of {@code firms} to their records. */
@@ -225,10 +192,6 @@ public final class ShardCredit {
     table.restoreState(reader);
     chain.restoreState(reader);
     rules.restoreState(reader);
-  }
-
-  private static long getAuctionKey(int instrumentId) {
-    return ~instrumentId;
   }
 
   private void clearCounts() {

@@ -48,7 +48,6 @@ public final class CreditChecker {
   // By shard, the firm's position after each of its reports of one day.
   private final Map<FirmDay, Map<Integer, List<Step>>> stepsByFirmDay = new HashMap<>();
   private final Map<Long, Report> confirmationsByOrderId = new HashMap<>();
-  private final Map<Long, Report> acceptancesByOrderId = new HashMap<>();
   private final Map<Long, Long> openValuesByOrderId = new HashMap<>();
 
   private record FirmDay(int firm, int day) {}
@@ -56,7 +55,8 @@ public final class CreditChecker {
   private record Step(Report report, Position before, Position after) {}
 
   /**
-   * @param unchosenValue what busts have reversed, which no order could be checked for
+   * @param unchosenValue what auctions have traded above the orders' limit prices, and what busts
+   *     have reversed, which no order could be checked for
    */
   private record Position(
       long bought, long sold, long openBuys, long openSells, long unchosenValue) {
@@ -155,7 +155,7 @@ public final class CreditChecker {
             report.kind() == ReportKind.ACCEPTED
                 || (report.kind() == ReportKind.REPLACED && report.side() == Side.BUY);
         for (CreditPeriod period : periods) {
-          if ((isChecked || isCheckedAuctionFill(step, times, period))
+          if (isChecked
               && period.firms().contains(report.firm())
               && period.certain().containsPeriod(times.getPeriod(report))) {
             overshootCount += checkBound(step, stepsByShard, times, period) ? 1 : 0;
@@ -164,15 +164,6 @@ public final class CreditChecker {
       }
     }
     return overshootCount;
-  }
-
-  /** An order from before {@code period} may count at the auction's price under a higher limit. */
-  private boolean isCheckedAuctionFill(Step step, ReportTimes times, CreditPeriod period) {
-    Report acceptance = acceptancesByOrderId.get(step.report().orderId());
-    return step.report().auctionFill()
-        && acceptance != null
-        && step.after().unchosenValue() == step.before().unchosenValue()
-        && period.certain().containsPeriod(times.getPeriod(acceptance));
   }
 
   /**
@@ -299,7 +290,6 @@ public final class CreditChecker {
   private void addReport(Report report) {
     if (report.kind() == ReportKind.ACCEPTED || report.kind() == ReportKind.REPLACED) {
       confirmationsByOrderId.put(report.orderId(), report);
-      acceptancesByOrderId.putIfAbsent(report.orderId(), report);
     }
     long limitPrice = confirmationsByOrderId.getOrDefault(report.orderId(), report).price();
     boolean isLimitBuy = report.side() == Side.BUY && limitPrice != Prices.NONE;
@@ -308,7 +298,8 @@ public final class CreditChecker {
     long openChange = openValue - openValuesByOrderId.getOrDefault(report.orderId(), 0L);
     openValuesByOrderId.put(report.orderId(), openValue);
     long tradedValue = report.kind() == ReportKind.FILL ? report.price() * report.quantity() : 0;
-    addStep(report, tradedValue, openChange, 0);
+    long unchosenValue = report.auctionFill() ? Math.max(0, tradedValue + openChange) : 0;
+    addStep(report, tradedValue, openChange, unchosenValue);
   }
 
   private void addStep(Report report, long tradedValue, long openChange, long unchosenValue) {

@@ -141,25 +141,10 @@ final class ControlTimeline {
     return value > 0
         && streamRestrictions(history, periods.stream(), certainly)
             .anyMatch(
-                restriction -> exceedsValueLimit(restriction, history.getRequest().firm(), value));
-  }
-
-  /** As {@link #exceedsValueLimit}, from the command that ends {@code auction} until endNs. */
-  boolean exceedsValueLimitAtEnd(
-      Period auction, long endNs, int firm, long value, boolean certainly) {
-    return periods.stream()
-        .filter(
-            period ->
-                certainly
-                    ? period.isCertain(auction.liftSentNs(), endNs)
-                    : period.isPossible(auction.liftSentNs(), endNs))
-        .anyMatch(period -> exceedsValueLimit(period.set().restriction(), firm, value));
-  }
-
-  private static boolean exceedsValueLimit(Restriction restriction, int firm, long value) {
-    return restriction.reason() == Reason.FIRM_VALUE_LIMIT
-        && restriction.firm() == firm
-        && value > restriction.limit();
+                restriction ->
+                    restriction.reason() == Reason.FIRM_VALUE_LIMIT
+                        && restriction.firm() == history.getRequest().firm()
+                        && value > restriction.limit());
   }
 
   private static Stream<Restriction> streamRestrictions(

@@ -5,7 +5,6 @@ import com.rivanne.client.Request;
 import com.rivanne.protocol.Action;
 import com.rivanne.protocol.CancelCause;
 import com.rivanne.protocol.Instrument;
-import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.OrderType;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Reason;
@@ -17,14 +16,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +54,6 @@ final class InstrumentCheck {
   private final ModelBook book;
   private final AnswerRules rules;
   private final Map<RequestHistory, Operation> operationsByRequest = new LinkedHashMap<>();
-  // The orders that a value limit may cancel before the current uncross.
-  private final Set<ModelOrder> exceedingOrders = new HashSet<>();
   private int reportIndex;
   private long previousEpoch;
   // No later report can have happened before this time.
@@ -134,10 +129,6 @@ final class InstrumentCheck {
       return false;
     }
     linearizer.appendReadsEndingBefore(startNs);
-    return checkCancellation(order, report);
-  }
-
-  private boolean checkCancellation(ModelOrder order, Report report) {
     Report expected = book.cancelOrder(order, report.epoch(), report.cancelCause());
     return findings.checkThat(
         Promise.MATCHING,
@@ -165,33 +156,10 @@ final class InstrumentCheck {
     linearizer.appendReadsEndingBefore(auction.liftSentNs());
     Report first = receipt.report();
     // The reference after a day close can be the closing price of an earlier recording.
-    boolean mayHaveClosedDay = controls.mayCloseDayDuring(auction);
     long referencePrice =
-        mayHaveClosedDay ? Prices.toUnits(first.price()) : auction.set().restriction().limit();
-    boolean isReferenceUnknown = mayHaveClosedDay && !first.auctionFill();
-    Map<ModelOrder, Long> values =
-        book.computeAuctionValues(isReferenceUnknown ? Limits.MAX_PRICE : referencePrice);
-    BiPredicate<ModelOrder, Boolean> exceedsLimit =
-        (order, certainly) ->
-            values.containsKey(order)
-                && controls.exceedsValueLimitAtEnd(
-                    auction, receipt.timeNs(), order.terms.firm(), values.get(order), certainly);
-    if (first.cancelCause() == CancelCause.UNFILLED) {
-      // An earlier cancellation of the same check can have lowered the price.
-      exceedingOrders.addAll(
-          values.keySet().stream().filter(order -> exceedsLimit.test(order, false)).toList());
-      ModelOrder order = book.findOrder(first.orderId());
-      if (order != null && exceedingOrders.remove(order) && order.getOpenQuantity() > 0) {
-        reportIndex++;
-        return checkCancellation(order, first);
-      }
-    }
-    exceedingOrders.clear();
-    findings.checkThat(
-        Promise.MATCHING,
-        isReferenceUnknown
-            || values.keySet().stream().noneMatch(order -> exceedsLimit.test(order, true)),
-        () -> "an order exceeds its firm's value limit at the end of " + auction);
+        controls.mayCloseDayDuring(auction)
+            ? Prices.toUnits(first.price())
+            : auction.set().restriction().limit();
     List<Report> expected = book.uncrossOrders(referencePrice, first.epoch());
     List<Report> actual = takeReports(Math.max(1, expected.size()));
     return (index.isFinished() || reportIndex <= reports.size())

@@ -16,7 +16,6 @@ import com.rivanne.verification.event.Restriction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -114,39 +113,14 @@ final class ModelBook {
         || (!bids.isEmpty() && wouldTrade(bids.getFirst().terms));
   }
 
-  /** Returns the value of each order that an auction's end would fill above its limit price. */
-  Map<ModelOrder, Long> computeAuctionValues(long referencePrice) {
-    ExpectedAuction auction = createAuction();
-    ExpectedAuction.PriceInterval interval = auction.findPriceInterval();
-    long price = interval == null ? Prices.NONE : interval.findNearestPrice(referencePrice);
-    Map<ModelOrder, Long> values = new LinkedHashMap<>();
-    for (List<ModelOrder> queue : List.of(bids, asks)) {
-      long volume = interval == null ? 0 : auction.computeVolume(price);
-      for (ModelOrder order : queue) {
-        long quantity = Math.min(volume, order.getOpenQuantity());
-        volume -= quantity;
-        if (quantity > 0 && Prices.toUnits(order.getPrice()) < price) {
-          long tradedQuantity = order.filledQuantity + quantity;
-          values.put(order, Math.min(price, Long.MAX_VALUE / tradedQuantity) * tradedQuantity);
-        }
-      }
-    }
-    return values;
-  }
-
-  private ExpectedAuction createAuction() {
+  /** Ends an auction, and returns its reports. */
+  List<Report> uncrossOrders(long referencePrice, long epoch) {
     ExpectedAuction auction = new ExpectedAuction();
     Stream.concat(bids.stream(), asks.stream())
         .forEach(
             order ->
                 auction.addOrder(
                     order.terms.side(), Prices.toUnits(order.getPrice()), order.getOpenQuantity()));
-    return auction;
-  }
-
-  /** Ends an auction, and returns its reports. */
-  List<Report> uncrossOrders(long referencePrice, long epoch) {
-    ExpectedAuction auction = createAuction();
     ExpectedAuction.PriceInterval interval = auction.findPriceInterval();
     long price = interval == null ? Prices.NONE : interval.findNearestPrice(referencePrice);
     List<Report> reports = new ArrayList<>();

@@ -61,22 +61,6 @@ class AuctionCheckTest {
         .isEqualTo(violated);
   }
 
-  @ParameterizedTest
-  @CsvSource({"11, true, false", "11, false, true", "12, true, true", "12, false, false"})
-  void shouldRequireTheCancellationOfASellAboveItsValueLimit(
-      int maxPrice, boolean cancelled, boolean violated) {
-    collectOrders(SELL, BUY);
-    long maxValue = maxPrice * Prices.UNITS_PER_WHOLE * SELL.quantity();
-    record.changeRestriction(
-        new Restriction(Reason.FIRM_VALUE_LIMIT, SYMBOL, SELL.firm(), maxValue), true);
-    record.liftRestriction(
-        AUCTION,
-        cancelled
-            ? () -> record.reportCancellation(SELL, CancelCause.UNFILLED)
-            : () -> record.reportAuctionFill(BUY, SELL, 12, 1));
-    assertThat(isViolated(Promise.MATCHING)).isEqualTo(violated);
-  }
-
   @Test
   void shouldDetectAContinuousTradeDuringAnAuction() {
     collectOrders(SELL);
