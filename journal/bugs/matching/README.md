@@ -25,6 +25,6 @@
 - [Value limits and credit limits valued an order differently](order-valuation.md)
 - [An exposure that had reached 2^60 units stayed there](saturated-exposure.md)
 - [Individual limits of many firms exceeded a frame](limits-exceed-a-frame.md)
-- [An auction above its reference price exceeded value and credit limits](limits-at-the-auction-price.md)
+- [An auction above its reference price exceeds value and credit limits](limits-at-the-auction-price.md) (open)
 - [Large orders waited for a count although half of the limit was free](grant-surplus-lowered-the-caps.md)
 - [An uneven assignment of loops outlasted every stall](frozen-loop-assignment.md)

@@ -18,6 +18,4 @@ An order that enters an auction now counts at the price at which it was checked.
 
 **Wrong guess.** The first version used the best opposite price for an order that a range stops. That ignored self-trade prevention, and took the wrong side for a buy. It now values the order as if there were no ranges.
 
-**Open.** An auction can end above its reference price, and a sell has no highest price, so it can still trade for more than it was checked for. The bids that raise the price may come after it.
-Only cancelling or cutting the sell at the uncross would prevent that, which would let one firm's limit change everybody's price. A bust can raise a net exposure without any order.
-`CreditBoundTest.shouldStayWithinTheLimitWhenAnAuctionEndsAboveItsReferencePrice` is expected to fail.
+**Open.** An auction can end above the price at which an order was checked, and a bust can raise a net exposure without any order; see [what was tried](limits-at-the-auction-price.md).
