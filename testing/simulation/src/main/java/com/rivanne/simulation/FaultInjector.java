@@ -267,7 +267,9 @@ final class FaultInjector {
 
   private Runnable stallWorkers(SimulatedHost host) {
     List<WorkerKind> kinds = List.of(WorkerKind.values());
-    host.stallWorkers(choices.pickOne(kinds), choices.pickOne(kinds), choices.pickOne(kinds));
+    // Without any kind, all workers stall.
+    host.stallWorkers(
+        kinds.stream().filter(_ -> choices.drawPercent(70)).toArray(WorkerKind[]::new));
     return host::resumeWorkers;
   }
 

@@ -1,5 +1,7 @@
 package com.rivanne.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,8 +23,9 @@ public final class SimulationMain implements Callable<Integer> {
 
   @Option(
       names = "--scheduled",
-      description = "Give every seed a trading schedule, not only every tenth.")
-  private boolean allScheduled;
+      description =
+          "Run each seed only with a trading schedule. By default, every tenth does both.")
+  private boolean onlyScheduled;
 
   @Option(names = "--seed", description = "The first seed.")
   private long firstSeed = 1;
@@ -79,7 +82,7 @@ public final class SimulationMain implements Callable<Integer> {
         offset = startedCount.getAndIncrement()) {
       long seed = firstSeed + offset;
       try {
-        recordOutcome(runSeed(seed));
+        recordOutcomes(runSeed(seed));
       } catch (AssertionError | RuntimeException failure) {
         System.err.println("seed " + seed + " failed: " + failure);
         if (tracing) {
@@ -89,16 +92,23 @@ public final class SimulationMain implements Callable<Integer> {
     }
   }
 
-  private Simulation.Outcome runSeed(long seed) {
+  private List<Simulation.Outcome> runSeed(long seed) {
     Consumer<String> trace = tracing ? System.err::println : _ -> {};
-    return allScheduled || seed % SCHEDULED_SEED_INTERVAL == 0
-        ? ScheduledSimulation.runSeed(seed, trace)
-        : Simulation.runSeed(seed, trace);
+    List<Simulation.Outcome> outcomes = new ArrayList<>();
+    if (!onlyScheduled) {
+      outcomes.add(Simulation.runSeed(seed, trace));
+    }
+    if (onlyScheduled || seed % SCHEDULED_SEED_INTERVAL == 0) {
+      outcomes.add(ScheduledSimulation.runSeed(seed, trace));
+    }
+    return outcomes;
   }
 
-  private synchronized void recordOutcome(Simulation.Outcome outcome) {
+  private synchronized void recordOutcomes(List<Simulation.Outcome> outcomes) {
     passedCount++;
-    fingerprintSum += outcome.fingerprint();
-    coverage.addCounts(outcome.coverage());
+    for (Simulation.Outcome outcome : outcomes) {
+      fingerprintSum += outcome.fingerprint();
+      coverage.addCounts(outcome.coverage());
+    }
   }
 }

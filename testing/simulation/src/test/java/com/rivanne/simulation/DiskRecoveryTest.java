@@ -127,7 +127,10 @@ class DiskRecoveryTest {
   void shouldSettleWithAFollowerThatLacksSpaceWhileTheOtherHasStalledHistoryWorkers() {
     Scenario scenario = new Scenario(1);
     List<SimulatedNode> members = scenario.getMembers(0);
-    members.get(1).getHost().stallWorkers(WorkerKind.BACKGROUND, WorkerKind.FOREGROUND);
+    members
+        .get(1)
+        .getHost()
+        .stallWorkers(WorkerKind.BACKGROUND, WorkerKind.FOREGROUND, WorkerKind.SCAN);
     scenario.runFor(Duration.ofSeconds(30));
     assertThat(getAppliedIndex(scenario, members.get(1)))
         .as("applied index of the stalled follower")

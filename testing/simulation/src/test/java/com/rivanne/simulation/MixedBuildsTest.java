@@ -81,10 +81,25 @@ class MixedBuildsTest {
     SimulatedNode node = scenario.getMembers(0).getFirst();
 
     submitToAlteredLeader(node);
-    // The successor's reports would contradict this leader's, which is the next test's open bug.
+    // The successor's reports would contradict this leader's, as the next test shows.
     scenario.cluster.getNodes(Role.GATEWAY).forEach(SimulatedNode::killProcess);
 
     waitForProblem(node.getName() + " has halted shard 0", "differs from the majority's");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A leader reports from its own state; see journal/decisions/design/remaining-losses.md",
+      withExceptions = AssertionError.class)
+  void shouldGiveNoReportsThatTheSuccessorOfADivergedLeaderContradicts() {
+    SimulatedNode node = scenario.getMembers(0).getFirst();
+
+    submitToAlteredLeader(node);
+    waitForProblem(node.getName() + " has halted shard 0", "differs from the majority's");
+
+    // The clients check their streams while the successor serves them.
+    assertTradingContinuesWithout(node);
   }
 
   @Test
