@@ -1,5 +1,6 @@
 package com.rivanne.history;
 
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.RequestTerms;
@@ -45,13 +46,15 @@ record DayScope(
 
     /**
      * A session's request numbers confirm its own requests. Cluster version 5 logged no session, so
-     * the reports confirm its timed requests.
+     * the reports confirm its timed requests. A mass cancel has no report. It counts as confirmed,
+     * because a refusal would leave the firm's orders live on every day until the archiving.
      */
     private boolean isDecidedByConfirmations(FirstUse use) {
       long useKey = use.getRequest().getExtensionValue(ExtensionField.SESSION_KEY);
       return useKey == 0
           ? use.getRequest().getTransactTimeUs() != Timestamps.NONE
-              && use.hasReportBetween(skippedSequence, confirmedSequence)
+              && (use.getRequest().getAction() == Action.MASS_CANCEL
+                  || use.hasReportBetween(skippedSequence, confirmedSequence))
           : useKey == sessionKey;
     }
   }

@@ -76,10 +76,9 @@ final class FirstUse {
         && request.getOriginalClientOrderId().equals(request.getClientOrderId());
   }
 
-  /** Returns whether this use has a report whose sequence is in the given range. */
+  /** Returns whether this use, which is no mass cancel, has a report in the given range. */
   boolean hasReportBetween(long skippedSequence, long lastSequence) {
     return reason == Reason.NONE
-        && request.getAction() != Action.MASS_CANCEL
         && reportSequence > skippedSequence
         && reportSequence <= lastSequence;
   }

@@ -34,11 +34,11 @@ public final class HistoryDays {
   private final DuplicateDetector duplicates;
   private final EventRecorder recorder;
   private final ArchivedIds archivedIds = new ArchivedIds();
-  private final UpgradeIds upgradeIds = new UpgradeIds();
   private final List<String> obsoleteFileNames = new ArrayList<>();
   private DayEnds dayEnds = DayEnds.NONE;
   private final TransactTimes transactTimes;
   private boolean idReuseEnabled;
+  private int upgradeDay;
 
   HistoryDays(
       Workers workers,
@@ -124,13 +124,23 @@ public final class HistoryDays {
   /** Call once, in the entry that starts cluster version 6. */
   public void recordUpgrade() {
     if (recorder.getLastSequence() > 0) {
-      upgradeIds.setBounds(
-          getOpenDay(), recorder.getLastSequence(), keys.getRisingIds().getHighestIds());
+      upgradeDay = getOpenDay();
     }
   }
 
-  public UpgradeIds getUpgradeIds() {
-    return upgradeIds;
+  /** Returns the day on which cluster version 6 started, or 0 if no report precedes that. */
+  public int getUpgradeDay() {
+    return upgradeDay;
+  }
+
+  /** Returns an encoder of {@link #getUpgradeDay} that any thread may run. */
+  public Consumer<ByteWriter> captureUpgradeDay() {
+    int capturedDay = upgradeDay;
+    return writer -> writer.writeVarInt(capturedDay);
+  }
+
+  public void restoreUpgradeDay(ByteReader reader) {
+    upgradeDay = reader.readVarInt();
   }
 
   public InstrumentIdBounds getInstrumentIdBounds() {
@@ -202,7 +212,6 @@ public final class HistoryDays {
   /** Returns the heap of the bounds on each firm's IDs and transact times. */
   long estimateHeapBytes() {
     return archivedIds.estimateHeapBytes()
-        + upgradeIds.estimateHeapBytes()
         + getInstrumentIdBounds().estimateHeapBytes()
         + transactTimes.estimateHeapBytes();
   }

@@ -6,6 +6,7 @@ import com.rivanne.history.RequestIndex;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
 import com.rivanne.matching.book.OrderStore;
+import com.rivanne.protocol.Action;
 import com.rivanne.protocol.DaySource;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
@@ -16,7 +17,7 @@ import com.rivanne.protocol.Timestamps;
  * live order under its original ID. Cluster version 6. Owned by the shard's event loop.
  *
  * <p>Two transact times of one firm are compared with each other. A transact time is compared with
- * the shard's clock only if no earlier day had the original ID, and only if the two clocks agree.
+ * the shard's clock only if no retained day had the original ID, and only if the two clocks agree.
  */
 final class LateChanges {
   private static final long MILLISECOND_US = 1_000;
@@ -79,7 +80,7 @@ final class LateChanges {
     return (mightHaveEarlierUse(request) || !followsOpenByClock(request))
         && (historyDays.getTransactTimes().mightHaveLaterTime(request)
             || unnumberedRequests.mightHaveOriginalOn(request, days.getOpenDay())
-            || historyDays.getUpgradeIds().getDay() == days.getOpenDay());
+            || historyDays.getUpgradeDay() == days.getOpenDay());
   }
 
   private Lookup compareWithOrder(OrderRequest request) {
@@ -114,7 +115,10 @@ final class LateChanges {
     if (!mightHaveEarlierUse(request)) {
       return Lookup.ABSENT;
     }
-    return historyDays.mightHaveArchivedId(request, request.getOriginalClientOrderId())
+    // Nearly every random ID may be archived, so that must not stop a cancel or a timed replace.
+    return request.getAction() == Action.REPLACE
+            && request.getTransactTimeUs() == Timestamps.NONE
+            && historyDays.mightHaveArchivedId(request, request.getOriginalClientOrderId())
         ? Lookup.FOUND
         : requests.findReusedOriginal(request);
   }

@@ -5,10 +5,7 @@ import com.rivanne.history.HistoryDays;
 import com.rivanne.history.Lookup;
 import com.rivanne.history.RequestIndex;
 import com.rivanne.history.ShardHistory;
-import com.rivanne.history.UpgradeIds;
 import com.rivanne.matching.book.OrderStore;
-import com.rivanne.protocol.ClientOrderId;
-import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderIds;
 import com.rivanne.protocol.OrderRequest;
 import com.rivanne.protocol.Reason;
@@ -27,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *       confirmation from letting the same request pass.
  * </ol>
  *
+ * <p>An archived request counts only if its hash is stored. A bound on the archived IDs would
+ * refuse random and restarting IDs for good.
+ *
  * <p>Entries of cluster version 5 replay without the second and third rule.
  */
 final class RetryGuard {
@@ -43,7 +43,6 @@ final class RetryGuard {
     PENDING
   }
 
-  private final ShardHistory history;
   private final HistoryDays historyDays;
   private final RequestIndex requests;
   private final EventRecorder recorder;
@@ -57,7 +56,6 @@ final class RetryGuard {
   private final ResultListener trackingListener = this::trackResult;
   private OrderRequest trackedRequest = new OrderRequest();
   private long initialUsedUpIdCount;
-  private long initialSequence;
   private ResultListener nextListener = ResultListener.DISCARD;
   // The answer of the last decision.
   private Reason reason = Reason.NONE;
@@ -66,7 +64,7 @@ final class RetryGuard {
 
   RetryGuard(ShardComponents shard, ReferenceAdmission references) {
     this.references = references;
-    history = shard.history;
+    ShardHistory history = shard.history;
     historyDays = history.getDays();
     requests = history.getRequests();
     recorder = history.getRecorder();
@@ -184,7 +182,6 @@ final class RetryGuard {
     }
     trackedRequest = request;
     initialUsedUpIdCount = recorder.getUsedUpIdCount();
-    initialSequence = history.getLastSequence();
     nextListener = results;
     return trackingListener;
   }
@@ -229,9 +226,7 @@ final class RetryGuard {
   private boolean mayRepeatEarlierRequest(OrderRequest request) {
     return days.getOpenDay() > 1
         && historyDays.mayBeRebuiltRetry(request)
-        && (hasExpiringRecord(request)
-            || unnumberedRequests.containsRequest(request)
-            || mayRepeatUnrecordedRequest(request));
+        && (hasExpiringRecord(request) || unnumberedRequests.containsRequest(request));
   }
 
   /**
@@ -245,29 +240,6 @@ final class RetryGuard {
   }
 
   /**
-   * Returns whether an archived day may have executed {@code request} without keeping its hash, and
-   * its session lacks the report that would show it.
-   */
-  private boolean mayRepeatUnrecordedRequest(OrderRequest request) {
-    ClientOrderId id = request.getClientOrderId();
-    if (!historyDays.mightHaveArchivedId(request, id)) {
-      return false;
-    }
-    long archivedSequence = historyDays.getArchivedSequence();
-    UpgradeIds upgradeIds = historyDays.getUpgradeIds();
-    return (upgradeIds.mightContain(request.getFirm(), id)
-            && !hasReports(request, 1, Math.min(upgradeIds.getSequence(), archivedSequence)))
-        || !hasReports(
-            request, unnumberedRequests.getFirstUnrecordedSequence(request), archivedSequence);
-  }
-
-  private static boolean hasReports(OrderRequest request, long firstSequence, long lastSequence) {
-    return firstSequence > lastSequence
-        || (request.getExtensionValue(ExtensionField.SKIPPED_SEQUENCE) < firstSequence
-            && request.getExtensionValue(ExtensionField.CONFIRMED_SEQUENCE) >= lastSequence);
-  }
-
-  /**
    * Returns whether a refused request may be a retry by evidence that can expire, whatever refused
    * it. One that is refused only for its transact time or its delay may be sent again.
    */
@@ -277,7 +249,7 @@ final class RetryGuard {
     }
     return (lookup == Lookup.FOUND
             && (requests.getFoundDay() < historyDays.getRequestDay(request)
-                || requests.getFoundDay() <= historyDays.getUpgradeIds().getDay()))
+                || requests.getFoundDay() <= historyDays.getUpgradeDay()))
         || hasExpiringRecord(request);
   }
 
@@ -297,8 +269,7 @@ final class RetryGuard {
       boolean isOfOpenDay = tradingDay == days.getOpenDay();
       boolean usesUpId = isOfOpenDay && usesUpOriginalId(resultReason);
       if (!isNumbered(trackedRequest)) {
-        unnumberedRequests.addRequest(
-            trackedRequest, usesUpId, days.getOpenDay(), initialSequence + 1);
+        unnumberedRequests.addRequest(trackedRequest, usesUpId, days.getOpenDay());
       } else if (isOfOpenDay || unconfirmedRequests.containsRefusal(trackedRequest)) {
         // Any other result of a closed day adds nothing to what that day has recorded.
         unnumberedRequests.addNumberedFirm(trackedRequest.getFirm());

@@ -52,7 +52,7 @@ final class ShardSnapshotCodec {
     var unconfirmed = shard.unconfirmedRequests;
     var unnumbered = shard.unnumberedRequests;
     var idRejections = days.getIdRejections();
-    var upgradeIds = shard.history.getDays().getUpgradeIds();
+    var historyDays = shard.history.getDays();
     var exposures = shard.engine.getExposures();
     var tradedValues = exposures.getTradedValues();
     var credit = exposures.getCredit();
@@ -80,7 +80,7 @@ final class ShardSnapshotCodec {
         new Section("unconfirmed-requests", unconfirmed::captureState, unconfirmed::restoreState),
         new Section("unnumbered-requests", unnumbered::captureState, unnumbered::restoreState),
         new Section("id-rejections", idRejections::captureState, idRejections::restoreState),
-        new Section("upgrade-ids", upgradeIds::captureState, upgradeIds::restoreState),
+        new Section("upgrade-day", historyDays::captureUpgradeDay, historyDays::restoreUpgradeDay),
         new Section("scan-limiter", scanLimiter::captureState, scanLimiter::restoreState),
         new Section("id-bounds", idBounds::captureState, idBounds::restoreState),
         new Section("id-reuse-days", idReuseDays::captureState, idReuseDays::restoreState),

@@ -50,8 +50,9 @@ final class UnconfirmedRequests {
   private final Long2LongCounterMap closedCountsByHash = new Long2LongCounterMap(0);
   // Of the requests that were refused as possible retries.
   private final LongHashSet refusedHashes = new LongHashSet();
-  // Those of them that the open day has since given a final result. A queue then has them too.
-  private final LongHashSet resolvedHashes = new LongHashSet();
+  // Those of them that the next close removes: cancels, and the requests that have since got a
+  // final result, which a queue then has too.
+  private final LongHashSet expiringHashes = new LongHashSet();
   // Indexed by firm, modulo the length.
   private @Nullable BitSet[] filters = {};
   private int weight;
@@ -94,7 +95,7 @@ final class UnconfirmedRequests {
   void addRequest(OrderRequest request) {
     long hash = hashTerms(request);
     if (!refusedHashes.isEmpty() && refusedHashes.contains(hash)) {
-      resolvedHashes.add(hash);
+      expiringHashes.add(hash);
     }
     addHash(request, hash);
   }
@@ -107,15 +108,20 @@ final class UnconfirmedRequests {
   /**
    * Makes {@link #mightRepeatClosedDay} hold for {@code request} until the close after its final
    * result. Its sender may answer the refusal with another retry, on any day, after its engine has
-   * confirmed the first result.
+   * confirmed the first result. The refusal of a cancel or mass cancel ends at the next close, so
+   * that an engine that sends an equal one each day is not refused for good.
    */
   void addRefusal(OrderRequest request) {
     long hash = hashTerms(request);
-    resolvedHashes.remove(hash);
-    if (refusedHashes.size() < MAX_WEIGHT) {
-      refusedHashes.add(hash);
-    } else if (!refusedHashes.contains(hash)) {
+    if (refusedHashes.size() >= MAX_WEIGHT && !refusedHashes.contains(hash)) {
       addToFilter(request.getFirm(), hash);
+      return;
+    }
+    refusedHashes.add(hash);
+    if (request.hasTerms()) {
+      expiringHashes.remove(hash);
+    } else {
+      expiringHashes.add(hash);
     }
   }
 
@@ -139,8 +145,8 @@ final class UnconfirmedRequests {
   }
 
   void endDay() {
-    resolvedHashes.forEachLong(refusedHashes::remove);
-    resolvedHashes.clear();
+    expiringHashes.forEachLong(refusedHashes::remove);
+    expiringHashes.clear();
     for (RequestQueue queue : listQueues()) {
       if (queue.getCount() == 0) {
         removeQueue(queue);
@@ -164,7 +170,7 @@ final class UnconfirmedRequests {
     for (BitSet filter : filters) {
       state.writeByteArray(filter == null ? new byte[0] : filter.toByteArray());
     }
-    for (LongHashSet hashes : List.of(refusedHashes, resolvedHashes)) {
+    for (LongHashSet hashes : List.of(refusedHashes, expiringHashes)) {
       state.writeVarInt(hashes.size());
       hashes.stream().sorted().forEach(state::writeLong);
     }
@@ -185,7 +191,7 @@ final class UnconfirmedRequests {
       byte[] bits = reader.readByteArray();
       filters[index] = bits.length == 0 ? null : BitSet.valueOf(bits);
     }
-    for (LongHashSet hashes : List.of(refusedHashes, resolvedHashes)) {
+    for (LongHashSet hashes : List.of(refusedHashes, expiringHashes)) {
       for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
         hashes.add(reader.readLong());
       }
@@ -196,7 +202,7 @@ final class UnconfirmedRequests {
     return (long) weight * BYTES_PER_WEIGHT
         + (2L * closedCountsByHash.capacity()
                 + refusedHashes.capacity()
-                + resolvedHashes.capacity())
+                + expiringHashes.capacity())
             * Long.BYTES
         + ((long) filters.length << FILTER_BITS_LOG2) / Byte.SIZE;
   }

@@ -14,8 +14,7 @@ import org.agrona.collections.LongHashSet;
 /**
  * The hashes of each firm's first requests over the interfaces that confirm no results. They
  * outlast the archiving of their days, so that a retry with a new transact time is still
- * recognized. Of a firm beyond the limits, the shard keeps only where its unrecorded requests
- * start. Owned by the shard's event loop; changed only by log entries.
+ * recognized. Of a firm beyond the limits, the shard keeps no further hash. Owned by the shard's event loop; changed only by log entries.
  *
  * <p>A firm has two ID spaces, because its numeric and its text IDs are ranked separately.
  */
@@ -32,9 +31,6 @@ final class UnnumberedRequests {
   private final Long2LongHashMap lastDaysByFirm = new Long2LongHashMap(NO_VALUE);
   private final BitSet numberedFirms = new BitSet(0);
   private final BitSet unrecordedSpaces = new BitSet(0);
-  // Of the spaces whose firms had numbered requests by then. The others share the shard's first.
-  private final Long2LongHashMap firstUnrecordedSequencesBySpace = new Long2LongHashMap(NO_VALUE);
-  private long firstUnrecordedSequence = Long.MAX_VALUE;
 
   /** Returns false if {@link #addRequest} would ignore {@code request}. */
   boolean isRecording(OrderRequest request) {
@@ -49,9 +45,8 @@ final class UnnumberedRequests {
    * Adds a request that has got a final result.
    *
    * @param usesUpId whether it has used its original ID up, for any terms
-   * @param sequence at most that of its first report
    */
-  void addRequest(OrderRequest request, boolean usesUpId, int openDay, long sequence) {
+  void addRequest(OrderRequest request, boolean usesUpId, int openDay) {
     if (!isRecording(request)) {
       return;
     }
@@ -60,10 +55,6 @@ final class UnnumberedRequests {
     if (countsBySpace.get(space) >= MAX_COUNT_PER_SPACE
         || hashes.size() >= (isNumberedFirm ? MAX_COUNT_WITH_NUMBERED_FIRMS : MAX_COUNT)) {
       unrecordedSpaces.set(space);
-      firstUnrecordedSequence = Math.min(firstUnrecordedSequence, sequence);
-      if (isNumberedFirm) {
-        firstUnrecordedSequencesBySpace.put(space, sequence);
-      }
       return;
     }
     lastDaysByFirm.put(request.getFirm(), openDay);
@@ -86,30 +77,17 @@ final class UnnumberedRequests {
         || unrecordedSpaces.get(getSpace(request, request.getOriginalClientOrderId()));
   }
 
-  /**
-   * Returns a lower bound of the reports of the unrecorded requests that may have had the ID of
-   * {@code request}, or {@code Long.MAX_VALUE} if there are none.
-   */
-  long getFirstUnrecordedSequence(OrderRequest request) {
-    int space = getSpace(request, request.getClientOrderId());
-    return unrecordedSpaces.get(space)
-        ? firstUnrecordedSequencesBySpace.getOrDefault(space, firstUnrecordedSequence)
-        : Long.MAX_VALUE;
-  }
-
   /** Returns an encoder of the current state that any thread may run. */
   Consumer<ByteWriter> captureState() {
     ByteWriter state = new ByteWriter();
     state.writeByteArray(numberedFirms.toByteArray());
     state.writeByteArray(unrecordedSpaces.toByteArray());
-    state.writeVarLong(firstUnrecordedSequence);
     state.writeVarInt(hashes.size());
     long[] capturedHashes = new long[hashes.size()];
     LongHashSet.LongIterator iterator = hashes.iterator();
     Arrays.setAll(capturedHashes, _ -> iterator.nextValue());
     return LongMaps.captureEntries(countsBySpace)
         .andThen(LongMaps.captureEntries(lastDaysByFirm))
-        .andThen(LongMaps.captureEntries(firstUnrecordedSequencesBySpace))
         .andThen(writer -> writer.writeBytes(state))
         .andThen(writer -> Arrays.stream(capturedHashes).sorted().forEach(writer::writeLong));
   }
@@ -117,20 +95,15 @@ final class UnnumberedRequests {
   void restoreState(ByteReader reader) {
     LongMaps.readEntries(reader, countsBySpace);
     LongMaps.readEntries(reader, lastDaysByFirm);
-    LongMaps.readEntries(reader, firstUnrecordedSequencesBySpace);
     numberedFirms.or(BitSet.valueOf(reader.readByteArray()));
     unrecordedSpaces.or(BitSet.valueOf(reader.readByteArray()));
-    firstUnrecordedSequence = reader.readVarLong();
     for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
       hashes.add(reader.readLong());
     }
   }
 
   long estimateHeapBytes() {
-    long slotCount =
-        (long) countsBySpace.capacity()
-            + lastDaysByFirm.capacity()
-            + firstUnrecordedSequencesBySpace.capacity();
+    long slotCount = (long) countsBySpace.capacity() + lastDaysByFirm.capacity();
     return (2 * slotCount + hashes.capacity()) * Long.BYTES
         + (numberedFirms.size() + unrecordedSpaces.size()) / Byte.SIZE;
   }

@@ -106,6 +106,10 @@ class RetryModelTest {
     private int resultOpenDay;
     // An attempt with the first transact time or day then selects another use, or none.
     private boolean hasRebuiltResult;
+    private boolean hasVersion5Result;
+    private boolean isRepeated;
+    // The last day that refused a rebuilt retry while the shard had a record of the result.
+    private int refusalDay;
     // Whether the sender has seen a final result. It then builds no new attempt.
     private boolean isAnswered;
 
@@ -341,8 +345,8 @@ class RetryModelTest {
       if (other.result == null) {
         return hasRefusal && other.step.content() == step.content();
       }
-      if (other.precedesUpgrade && other.resultOpenDay <= archivedDay) {
-        return !hasAllReports(step.sender()) || hasRefusal || !isFix(other.step.sender());
+      if (hasLostHash(other)) {
+        return hasRefusal || other.isRepeated;
       }
       boolean isConfirmed =
           other.step.sender() == step.sender()
@@ -379,6 +383,7 @@ class RetryModelTest {
       } else if (retry == Retry.RESENT && sender == Sender.UNKNOWN_DAY) {
         attempt.setTradingDay(openDay, DaySource.UNKNOWN);
       }
+      request.isRepeated = true;
       Answer answer = submitAttempt(request, attempt, isRebuilt);
       request.isAnswered |= answer.reason().getStatus().isFinal();
       if (isFix(sender) && retry != Retry.DELAYED) {
@@ -413,7 +418,10 @@ class RetryModelTest {
           request.resultOpenDay = openDay;
           request.resultAttemptDay = attempt.getTradingDay();
           request.hasRebuiltResult = isRebuilt;
+          request.hasVersion5Result = precedesUpgrade;
         }
+      } else if (isRebuilt && isFinal && answer.day() > first.day() && isForgotten(request)) {
+        isAbandoned = true;
       } else if (isRebuilt
           || request.hasRebuiltResult
           || first.day() <= archivedDay
@@ -427,7 +435,25 @@ class RetryModelTest {
                 || isAttemptOfEqualRequest(request, attempt),
             "a final result is withdrawn");
       }
+      if (isRebuilt && !isFinal && first != null && !hasLostHash(request)) {
+        request.refusalDay = openDay;
+      }
       return answer;
+    }
+
+    /** Cluster version 5 keeps no hash. */
+    private boolean hasLostHash(Request request) {
+      return request.hasVersion5Result && request.resultOpenDay <= archivedDay;
+    }
+
+    /** A refusal protects a request without a record, but a cancel only until the close. */
+    private boolean isForgotten(Request request) {
+      if (request.refusalDay == 0) {
+        return hasLostHash(request);
+      }
+      return request.step.content() == Content.CANCEL
+          && request.refusalDay < openDay
+          && (hasLostHash(request) || request.step.loss() == Loss.LATE_RESULT);
     }
 
     /** An undated attempt is also that of an equal request, if that one's day may be its own. */
@@ -471,7 +497,7 @@ class RetryModelTest {
       }
     }
 
-    /** A cancel without a day or a time has the bytes of a new one if no earlier day had the ID. */
+    /** A cancel without a day or a time has the bytes of a new one if no retained day had the ID. */
     private boolean meansOnlyUse(Request cancel, Request order) {
       return (cancel.step.sender() == Sender.UNKNOWN_DAY
               || (cancel.step.sender() == Sender.SESSION_DAY && isUndated(order.step.sender())))
@@ -480,7 +506,9 @@ class RetryModelTest {
                   other ->
                       other.step.content() != Content.CANCEL
                           && other.result != null
-                          && other.resultOpenDay < openDay);
+                          && other.resultOpenDay < openDay
+                          && (other.resultOpenDay > archivedDay
+                              || cancel.step.sender() != Sender.UNKNOWN_DAY));
     }
 
     private boolean hasCancelledFirst(Request cancel, Request order, boolean isRebuilt) {

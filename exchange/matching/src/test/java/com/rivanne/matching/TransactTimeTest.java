@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shard's rules for the transact time, the expected order ID and resolve-only requests. */
 class TransactTimeTest {
@@ -159,44 +160,84 @@ class TransactTimeTest {
   }
 
   @Test
-  void archivedIdOfVersion5IsReusedOnlyByASessionThatHasItsReports() {
-    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
-    for (String id : List.of("1", "2", "3")) {
-      submitRequest(createOrder(id), DaySource.UNKNOWN, 1);
-    }
-    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
-    closeDay();
-    archiveThrough(1);
-    shard.restartFromSnapshot();
+  void newOrderIsExecutedAfterADayOfVersion5IsArchived() {
+    archiveOrderOfVersion5("5");
 
-    assertThat(submitTimed(setReports(createOrder("1"), 1, 6), 100)).isEqualTo(DAY_REQUIRED);
-    assertThat(submitTimed(setReports(createOrder("2"), 0, 2), 101)).isEqualTo(DAY_REQUIRED);
-    assertAccepted(submitTimed(setReports(createOrder("3"), 0, 3), 103));
-    assertAccepted(submitTimed(createOrder("4"), 104));
-    assertAccepted(submitTimed(createOrder("1").setFirm(2), 105));
+    assertAccepted(submitTimed(createOrder("1"), 100));
   }
 
   @Test
-  void archivedIdBeyondTheHashesIsReusedOnlyByASessionThatHasItsReports() {
-    int count = UnnumberedRequests.MAX_COUNT_PER_SPACE;
-    submitTimed(createOrder("text"), 100);
-    for (int id = 1; id <= count + 3; id++) {
-      submitRequest(createOrder(Integer.toString(id)), DaySource.UNKNOWN, 1);
-    }
-    closeDay();
-    archiveThrough(1);
-    shard.restartFromSnapshot();
-    long lastSequence = shard.getState().getHistory().getDays().getArchivedSequence();
+  @ExpectedToFail(value = "Cluster version 5 keeps no hash", withExceptions = AssertionError.class)
+  void retryOfAnArchivedOrderOfVersion5IsNotExecuted() {
+    archiveOrderOfVersion5("5");
 
-    OrderRequest hashed = setReports(createOrder("1"), 0, lastSequence);
-    OrderRequest skipped = setReports(createOrder("" + (count + 1)), count + 2, lastSequence);
-    OrderRequest unconfirmed = setReports(createOrder("" + (count + 2)), 0, lastSequence - 1);
-    for (OrderRequest retry : List.of(hashed, skipped, unconfirmed)) {
-      assertThat(submitTimed(retry, 200)).isEqualTo(DAY_REQUIRED);
-    }
-    assertAccepted(
-        submitTimed(setReports(createOrder("" + (count + 3)), count + 1, lastSequence), 201));
-    assertAccepted(submitTimed(createOrder("text"), 202));
+    assertThat(submitTimed(createOrder("5"), 100)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
+  void newOrderIsExecutedAfterOrdersBeyondTheHashesAreArchived() {
+    int lastId = archiveOrdersBeyondHashes();
+
+    assertThat(submitTimed(createOrder("" + (lastId - 1)), 100)).isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createOrder("1").setQuantity(2), 101));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A shard's hashes are limited", withExceptions = AssertionError.class)
+  void retryOfAnArchivedOrderBeyondTheHashesIsNotExecuted() {
+    int lastId = archiveOrdersBeyondHashes();
+
+    assertThat(submitTimed(createOrder("" + lastId), 100)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
+  void orderOfAnotherInterfaceIsChangedWhateverTheHighestArchivedId() {
+    archiveOrderOfVersion5("5");
+    Answer first = submitRequest(createOrder("1"), DaySource.CALLER, 2);
+    Answer second = submitRequest(createOrder("2"), DaySource.CALLER, 2);
+    submitRequest(createOrder("3"), DaySource.CALLER, 2);
+
+    assertThat(submitTimed(createCancel("6", "1"), HOUR_US + 1)).isEqualTo(first);
+    assertThat(submitRequest(createCancel("7", "2"), DaySource.UNKNOWN, 2)).isEqualTo(second);
+    assertThat(submitRequest(createReplace("3", createOrder("8")), DaySource.UNKNOWN, 2))
+        .isEqualTo(DAY_REQUIRED);
+    assertAccepted(submitTimed(createReplace("3", createOrder("9")), HOUR_US + 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It has the bytes of a new cancel, and only the highest archived ID is known",
+      withExceptions = AssertionError.class)
+  void lostCancelWithoutADayDoesNotHitALaterOrderAfterAnArchiving() {
+    archiveOrderOfVersion5("5");
+    submitRequest(createOrder("5"), DaySource.CALLER, 2);
+
+    assertThat(submitRequest(createCancel("6", "5"), DaySource.UNKNOWN, 2)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
+  void dailyMassCancelIsExecutedAfterAnUpgrade() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    shard.submitRequest(createMassCancel("1").setTransactTimeUs(100).setTradingDay(1));
+    closeDay();
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+
+    assertAccepted(submitTimed(createMassCancel("1"), 200));
+  }
+
+  @Test
+  void refusalOfACancelEndsAtTheClose() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    submitRequest(createMassCancel("1"), DaySource.CALLER, 1);
+    closeDay();
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+    assertThat(submitTimed(createMassCancel("1"), 200)).isEqualTo(DAY_REQUIRED);
+    archiveThrough(1);
+    assertThat(submitTimed(createMassCancel("1"), 201)).isEqualTo(DAY_REQUIRED);
+    shard.restartFromSnapshot();
+    closeDay();
+
+    assertAccepted(submitTimed(createMassCancel("1"), 300));
   }
 
   @Test
@@ -398,6 +439,28 @@ class TransactTimeTest {
 
     assertThat(submitTimed(createOrder("1"), HOUR_US + CLOCK_LEAD_US)).isEqualTo(DAY_REQUIRED);
     assertAccepted(submitTimed(createOrder("1"), HOUR_US + CLOCK_LEAD_US + 1));
+  }
+
+  private void archiveOrderOfVersion5(String id) {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    submitRequest(createOrder(id), DaySource.UNKNOWN, 1);
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+    shardTimeUs = HOUR_US;
+    closeDay();
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+  }
+
+  /** Returns the ID of the only order without a hash. */
+  private int archiveOrdersBeyondHashes() {
+    int lastId = UnnumberedRequests.MAX_COUNT_PER_SPACE + 1;
+    for (int id = 1; id <= lastId; id++) {
+      submitRequest(createOrder(Integer.toString(id)), DaySource.UNKNOWN, 1);
+    }
+    closeDay();
+    archiveThrough(1);
+    shard.restartFromSnapshot();
+    return lastId;
   }
 
   private static OrderRequest createOrder(String id) {

@@ -93,9 +93,8 @@ class FixRebuiltRetryTest extends FixScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"RESUME, 150=0", "OLDEST, 150=0", "NOW, 58=" + UNKNOWN})
-  void shouldRestartIdsBesideManyOfAnotherInterfaceOnlyWithEveryReport(
-      String reportStart, String expectedAnswer) {
+  @ValueSource(strings = {"RESUME", "OLDEST", "NOW"})
+  void shouldRestartIdsBesideManyOfAnotherInterface(String reportStart) {
     String order = ORDER + "|59=3";
     assertAnswers(buyer, order, "150=0", "150=4");
     disconnectBuyer();
@@ -114,7 +113,7 @@ class FixRebuiltRetryTest extends FixScenario {
     buyer.sendMessage(order);
     runFor(3);
 
-    assertThat(selectFields(buyer.received.getFirst(), expectedAnswer)).isEqualTo(expectedAnswer);
+    assertThat(getField(buyer.received.getFirst(), 150)).isEqualTo("0");
   }
 
   @Test
