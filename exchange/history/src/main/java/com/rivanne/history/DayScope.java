@@ -37,11 +37,9 @@ record DayScope(
           request.getExtensionValue(ExtensionField.CONFIRMED_SEQUENCE));
     }
 
-    /** No session can confirm the result of an order that its cancel has preceded. */
     boolean mayRepeat(FirstUse use) {
-      return use.isUsedUpByCancel()
-          || (!isDecidedByConfirmations(use)
-              && (use.isUsedUp() || RequestTerms.hashRebuiltTerms(use.getRequest()) == termsHash));
+      return !isDecidedByConfirmations(use)
+          && (use.isUsedUp() || RequestTerms.hashRebuiltTerms(use.getRequest()) == termsHash);
     }
 
     /**

@@ -25,8 +25,8 @@ import java.util.function.LongSupplier;
  *   <tr><td>Otherwise, a closed day has one, or an archived day
  *       may<td>{@code trading_day_required}
  *   <tr><td>Otherwise, the open day has one<td>That use's
- *   <tr><td>None, but on an earlier day a cancel used the ID up, or another session or
- *       interface used it up or with the same terms<td>{@code trading_day_required}
+ *   <tr><td>None, but on an earlier day another session or interface used the ID up, or used it
+ *       with the same terms<td>{@code trading_day_required}
  *   <tr><td>None<td>The request executes, unless the matching module's {@code RetryGuard} has a
  *       doubt
  * </table>

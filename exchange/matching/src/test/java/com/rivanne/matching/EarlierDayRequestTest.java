@@ -42,11 +42,36 @@ class EarlierDayRequestTest {
   }
 
   @Test
-  void shouldNotExecuteALostFixOrderOnTheDayAfterItsCancel() {
+  void shouldReuseTheUnknownIdOfAConfirmedCancelOnTheNextDay() {
     shard.submitRequest(stampForFix(createCancel("2", "1"), 1, 1));
     announceDays(1, 0);
 
-    Result repeat = shard.submitRequest(stampForFix(createOrder("1"), 2, 2));
+    Result order = shard.submitRequest(stampForFix(createOrder("1"), 2, 2));
+
+    assertThat(order.reason()).isEqualTo(Reason.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With a later transact time than its cancel, it has the bytes of a new order",
+      withExceptions = AssertionError.class)
+  void shouldNotExecuteALostFixOrderOnTheDayAfterItsConfirmedCancel() {
+    shard.submitRequest(stampForFix(createCancel("2", "1"), 1, 1));
+    announceDays(1, 0);
+
+    Result repeat =
+        shard.submitRequest(stampForFix(createOrder("1"), 2, 3).setTransactTimeUs(101));
+
+    assertThat(repeat.reason()).isNotEqualTo(Reason.NONE);
+  }
+
+  @Test
+  void shouldNotExecuteALostFixOrderOnTheDayAfterItsUnconfirmedCancel() {
+    shard.submitRequest(stampForFix(createCancel("2", "1"), 1, 1));
+    announceDays(1, 0);
+
+    Result repeat =
+        shard.submitRequest(Requests.numberRequest(stampForFix(createOrder("1"), 2, 2), 2, 1));
 
     assertThat(repeat.reason()).isNotEqualTo(Reason.NONE);
   }

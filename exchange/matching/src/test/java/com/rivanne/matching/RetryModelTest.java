@@ -108,6 +108,7 @@ class RetryModelTest {
     private boolean hasRebuiltResult;
     private boolean hasVersion5Result;
     private boolean isRepeated;
+    private long resultSessionKey;
     // The last day that refused a rebuilt retry while the shard had a record of the result.
     private int refusalDay;
     // Whether the sender has seen a final result. It then builds no new attempt.
@@ -277,6 +278,7 @@ class RetryModelTest {
     // sends.
     private boolean isAbandoned;
     private boolean hasRefusal;
+    private long lastSessionKey;
 
     Firm(int id, Variant variant) {
       this.id = id;
@@ -357,8 +359,7 @@ class RetryModelTest {
                   : requests.stream().noneMatch(late -> late.step.loss() == Loss.LATE_RESULT));
       // The order of a cancel that came first has any terms, and no result.
       return other.step.content() == Content.CANCEL
-          ? other.result.reason() != Reason.NONE
-              && !(isConfirmed && other.resultOpenDay <= archivedDay)
+          ? other.result.reason() != Reason.NONE && !isConfirmed
           : other.step.content() == step.content() && !isConfirmed;
     }
 
@@ -406,6 +407,7 @@ class RetryModelTest {
       Result result = shard.submitRequest(attempt);
       Answer answer = new Answer(result.reason(), result.orderId(), shard.getLastResultDay());
       trace.add(answer);
+      lastSessionKey = attempt.getExtensionValue(ExtensionField.SESSION_KEY);
       boolean isFinal = answer.reason().getStatus().isFinal();
       hasRefusal |= !isFinal;
       Answer first = request.result;
@@ -418,6 +420,7 @@ class RetryModelTest {
           request.resultOpenDay = openDay;
           request.resultAttemptDay = attempt.getTradingDay();
           request.hasRebuiltResult = isRebuilt;
+          request.resultSessionKey = lastSessionKey;
           request.hasVersion5Result = precedesUpgrade;
         }
       } else if (isRebuilt && isFinal && answer.day() > first.day() && isForgotten(request)) {
@@ -512,15 +515,23 @@ class RetryModelTest {
     }
 
     private boolean hasCancelledFirst(Request cancel, Request order, boolean isRebuilt) {
+      boolean followsCancel = isRebuilt || requests.indexOf(order) > requests.indexOf(cancel);
       return cancel.step.content() == Content.CANCEL
           && cancel.day == order.firstDay
           && cancel.result != null
           && cancel.result.reason() == Reason.UNKNOWN_ORDER
           && !isForgottenRejection(cancel)
+          // A session that has confirmed the cancel sends a later day's order with the same bytes.
+          && !(followsCancel && cancel.result.day() < openDay && isConfirmedByLastSender(cancel))
           // After an archiving, a confirmed cancel cannot tell an order from the next day's.
           && (cancel.result.day() > archivedDay
               || !(isFix(cancel.step.sender()) || cancel.hasRebuiltResult)
-              || (!isRebuilt && requests.indexOf(cancel) > requests.indexOf(order)));
+              || !followsCancel);
+    }
+
+    private boolean isConfirmedByLastSender(Request request) {
+      return request.resultSessionKey == lastSessionKey
+          && (request.step.loss() != Loss.RESULT || request.isRepeated);
     }
 
     /** Cluster version 5 keeps no hash, and a rejection has no report. */
