@@ -60,6 +60,7 @@
 - [A FIX session that had every report could not log on after the archiving](logout-before-a-confirmation.md)
 - [A resent FIX cancel that nobody had refused was not executed](marker-lost-at-a-takeover.md)
 - [Retries across a close that were still wrong](one-retry-decision.md)
+- [The retry rules refused ordinary FIX firms for good](permanent-refusals.md)
 - [A FIX engine was locked out after a reset that was not stored](refused-reset.md)
 - [New FIX requests were refused as retries after a close](refusals-after-a-close.md)
 - [A rejected FIX report counted as delivered](rejected-report-counted-as-delivered.md)

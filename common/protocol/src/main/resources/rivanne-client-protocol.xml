@@ -116,7 +116,7 @@
       7    The same for an earlier range. A sender that has lost a result starts a new range.
       8    The session may lack the shard's reports through this sequence.
       9    It has all of the firm's later reports of the shard through this sequence. With day source 3, tags 8
-           and 9 confirm the requests of which the shard has no other record.
+           and 9 confirm the requests with a transact time from before cluster version 6.
 
     A mass cancel has no original ID, and its Result.orderId is the number of cancelled orders. For every
     instrument, send one to each shard, with shardWide 1 and the shard in instrumentId.
