@@ -14,7 +14,8 @@ import org.agrona.collections.LongHashSet;
 /**
  * The hashes of each firm's first requests over the interfaces that confirm no results. They
  * outlast the archiving of their days, so that a retry with a new transact time is still
- * recognized. Of a firm beyond the limits, the shard keeps no further hash. Owned by the shard's event loop; changed only by log entries.
+ * recognized. Of a firm beyond the limits, the shard keeps no further hash. Owned by the shard's
+ * event loop; changed only by log entries.
  *
  * <p>A firm has two ID spaces, because its numeric and its text IDs are ranked separately.
  */

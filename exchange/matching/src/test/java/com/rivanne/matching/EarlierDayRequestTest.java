@@ -59,8 +59,7 @@ class EarlierDayRequestTest {
     shard.submitRequest(stampForFix(createCancel("2", "1"), 1, 1));
     announceDays(1, 0);
 
-    Result repeat =
-        shard.submitRequest(stampForFix(createOrder("1"), 2, 3).setTransactTimeUs(101));
+    Result repeat = shard.submitRequest(stampForFix(createOrder("1"), 2, 3).setTransactTimeUs(101));
 
     assertThat(repeat.reason()).isNotEqualTo(Reason.NONE);
   }

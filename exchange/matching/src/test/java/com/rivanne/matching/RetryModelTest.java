@@ -500,7 +500,9 @@ class RetryModelTest {
       }
     }
 
-    /** A cancel without a day or a time has the bytes of a new one if no retained day had the ID. */
+    /**
+     * A cancel without a day or a time has the bytes of a new one if no retained day had the ID.
+     */
     private boolean meansOnlyUse(Request cancel, Request order) {
       return (cancel.step.sender() == Sender.UNKNOWN_DAY
               || (cancel.step.sender() == Sender.SESSION_DAY && isUndated(order.step.sender())))
