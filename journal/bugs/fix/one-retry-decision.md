@@ -43,8 +43,8 @@ up to 5 bytes for each shard. [FIX](../../../docs/firms/fix.md#repeats) lists th
 - **A request that names today.** Run A sends an order without a day on day 1, and retries it with `trading_day` 2. Run B sends the same bytes, and means a second order. The shard must answer both alike.
   Naming the day is the only way for a firm with random IDs to trade after an archiving, and the remedy for every refusal above, so B must execute.
   `EarlierDayRequestTest.shouldNotExecuteARetryThatAddsTheOpenDay` stays expected to fail.
-- **Reports that a session skipped under an earlier release.** Its state has a position, but no start. If it had confirmed every report that it was sent, it counts as having all. Otherwise no engine that restarts its IDs
-  could trade after an upgrade. So such a session can repeat a FIX request from before the upgrade whose report it never had (`ReportRangesTest`).
+- **Reports that a session skipped under an earlier release.** Its state has a position, but no start. It counts as having all reports up to that position. Otherwise no engine that restarts its IDs
+  could trade after an upgrade. So such a session can repeat another session's request from before the upgrade whose report it never had.
 - **An order and its change that were both lost.** If no earlier day has the ID, only a clock dates the change. It passes if that clock agrees with the shard's within 240 s, which a fast clock does after a delay of its lead.
   A change without a time or a day passes too, because it has the bytes of a new one.
 - **Answers after an archiving.** Two archived days can have the same highest ID and any of 2^n sets of lower ones. Telling `order_not_live` from `unknown_order`, answering a query, or repeating a result

@@ -15,7 +15,7 @@ which covers nearly every random or restarting ID and never expires. The wrong g
 | A cancel, or a FIX replace, of today's order of another interface | Only a retained day's use of the ID counts | After an archiving, a lost cancel without a day or a time can hit a later order under its ID. So can a lost FIX change from a fast clock that its delay offsets. | `TransactTimeTest` |
 | A daily cancel or mass cancel, once it had been refused | Its record ends at the close | Its retry executes on a later day, once the first result is confirmed or forgotten | `TransactTimeTest` |
 | A mass cancel equal to a FIX one from before the upgrade | That one counts as confirmed | A retry with a new `TransactTime` executes, if both a close and the upgrade precede it | `TransactTimeTest` |
-| An ID that the session's own cancel had used up | The confirmed result frees it after the close | A lost order executes after the close, for the first time, if that session sends it with a later `TransactTime` than the cancel's | `EarlierDayRequestTest` |
+| An ID that the session's own cancel had used up | The confirmed result frees it after the close. A FIX cancel from before the upgrade counts as confirmed. | A lost order executes after the close, for the first time, if that session sends it with a later `TransactTime` than the cancel's | `EarlierDayRequestTest` |
 
 ## The trade-off
 
@@ -30,6 +30,6 @@ keep its `TransactTime`, day or order of requests. The refusal needed nothing, a
 | **Refuse only on a record of that request** | Chosen |
 
 `RetryModelTest` exempts those executions (`isForgotten`, `meansOnlyUse`, `hasCancelledFirst`), and now demands that the new orders execute. The first, second and last row have tests that are expected to fail.
-`ReportRanges` stays, because it confirms the FIX requests of the retained days before the upgrade.
+`ReportRanges` stays, because it confirms the FIX requests of the retained days before the upgrade. It no longer overlooks a gap after the position of an earlier release's session, which only the archived days needed.
 
 **Open.** An order that was refused as a possible retry stays refused, with equal ID and terms, until it is sent with tag 7005. So does any request that equals a stored hash.

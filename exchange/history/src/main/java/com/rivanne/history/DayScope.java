@@ -44,14 +44,15 @@ record DayScope(
 
     /**
      * A session's request numbers confirm its own requests. Cluster version 5 logged no session, so
-     * the reports confirm its timed requests. A mass cancel has no report. It counts as confirmed,
-     * because a refusal would leave the firm's orders live on every day until the archiving.
+     * the reports confirm its timed requests. A mass cancel and the cancel of an unknown ID have no
+     * report. They count as confirmed, or they would block their IDs until the archiving.
      */
     private boolean isDecidedByConfirmations(FirstUse use) {
       long useKey = use.getRequest().getExtensionValue(ExtensionField.SESSION_KEY);
       return useKey == 0
           ? use.getRequest().getTransactTimeUs() != Timestamps.NONE
               && (use.getRequest().getAction() == Action.MASS_CANCEL
+                  || use.isUsedUpByCancel()
                   || use.hasReportBetween(skippedSequence, confirmedSequence))
           : useKey == sessionKey;
     }

@@ -69,6 +69,13 @@ final class FirstUse {
     return ownId && isUsedUp();
   }
 
+  /** Returns whether a cancel used the ID up, and not the request that carried it. */
+  boolean isUsedUpByCancel() {
+    return isUsedUp()
+        && request.getAction() == Action.CANCEL
+        && request.getOriginalClientOrderId().equals(request.getClientOrderId());
+  }
+
   /** Returns whether this use, which is no mass cancel, has a report in the given range. */
   boolean hasReportBetween(long skippedSequence, long lastSequence) {
     return reason == Reason.NONE

@@ -532,6 +532,10 @@ class RetryModelTest {
     }
 
     private boolean isConfirmedByLastSender(Request request) {
+      // A FIX cancel of cluster version 5 has no session, and counts as confirmed by every one.
+      if (request.hasVersion5Result) {
+        return isFix(request.step.sender()) && lastSessionKey != 0;
+      }
       return request.resultSessionKey == lastSessionKey
           && (request.step.loss() != Loss.RESULT || request.isRepeated);
     }

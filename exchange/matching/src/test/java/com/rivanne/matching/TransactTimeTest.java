@@ -226,6 +226,16 @@ class TransactTimeTest {
   }
 
   @Test
+  void unknownIdOfACancelOfVersion5IsFreeForALaterOrder() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    shard.submitRequest(createCancel("2", "1").setTransactTimeUs(100).setTradingDay(1));
+    closeDay();
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+
+    assertAccepted(submitTimed(createOrder("1"), 200));
+  }
+
+  @Test
   void refusalOfACancelEndsAtTheClose() {
     shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
     submitRequest(createMassCancel("1"), DaySource.CALLER, 1);

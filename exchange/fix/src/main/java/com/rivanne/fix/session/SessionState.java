@@ -234,17 +234,10 @@ public record SessionState(
 
   /** Starts the reports anew, so that no ResendRequest leads back before {@code sequences}. */
   public SessionState withReportStart(long[] sequences, boolean mayRepeatReports) {
-    long[] confirmedSequences = resumePoints.getReportSequences();
-    // A gap would keep a session of an earlier release from ever reusing one of its IDs.
-    boolean isCompleteEarlierSession =
-        confirmedRequests.sessionKey() == 0
-            && confirmedSequences.length > 0
-            && unconfirmedReports != null
-            && unconfirmedReports.isEmpty();
     ReportRanges ranges =
-        isCompleteEarlierSession
-            ? confirmedRequests.reportRanges()
-            : confirmedRequests.reportRanges().restartReports(confirmedSequences, sequences);
+        confirmedRequests
+            .reportRanges()
+            .restartReports(resumePoints.getReportSequences(), sequences);
     return withReportRanges(ranges)
         .withReports(ResumePoints.of(sequences), mayRepeatReports ? null : List.of());
   }

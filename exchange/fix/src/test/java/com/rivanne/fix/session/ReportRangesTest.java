@@ -9,7 +9,6 @@ import com.rivanne.protocol.ExtensionField;
 import com.rivanne.protocol.OrderRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReportRangesTest {
   private static final long CONFIRMED_SEQUENCE = 100;
@@ -30,16 +29,8 @@ class ReportRangesTest {
   }
 
   @Test
-  void shouldEndTheRangeOfAnEarlierReleaseOnlyAtAnUnconfirmedReport() {
+  void shouldEndTheRangeOfAnEarlierReleaseAtItsConfirmedPosition() {
     assertThat(getRange(startReports(createEarlierState(null), 9))).containsExactly(0L, 5L);
-    assertThat(getRange(startReports(createEarlierState(List.of()), 9))).containsExactly(0L, 100L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Such a session could never reuse an ID; see journal/bugs/fix/one-retry-decision.md",
-      withExceptions = AssertionError.class)
-  void shouldNotConfirmReportsThatASessionOfAnEarlierReleaseHasSkipped() {
     assertThat(getRange(startReports(createEarlierState(List.of()), 9))).containsExactly(0L, 5L);
   }
 
