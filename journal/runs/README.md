@@ -41,3 +41,4 @@ Measurements of commits up to release 0.1.0, with the worse runs.
 - [Component benchmarks](component-benchmarks.md)
 - [Fault tests and simulation](fault-tests.md)
 - [Costs of operations](operations.md)
+- [`open` and `news` against release 0.4.0](bursts-against-0.4.0.md)

@@ -79,4 +79,5 @@ Independent tests (models) read these changes, unless the row says otherwise.
 | `MachineTest` | Follows a new method | As strict |
 | `FaultInjector`, `DiskRecoveryTest` | A fourth kind of worker had made their stalls weaker | Restored after the review |
 | `MixedBuildsTest` | The test of a diverged leader's halt stops the gateways | **Looser.** As the review asked, its former body is now an expected failure of that known issue. |
+| `RetryModelTest`, `TransactTimeTest`, `EarlierDayRequestTest`, `FixRebuiltRetryTest` | Four exemptions and expected failures for the [refusals that were undone](../bugs/fix/permanent-refusals.md) | **Looser** than the first row; not reviewed |
 | `FlushSchedulerTest` | One case asserted the fixed turn, and was replaced | Not reviewed |

@@ -11,7 +11,7 @@ A full loop reaches neither, so that shard fell behind from the first second and
 |---|---|
 | Hot at 55% for applying and admission together | [Removed earlier](../history/unordered-ids.md), after one bad run of `wide-books` |
 | Hot at 30% for admission, wherever it runs | Built. Better for random IDs, and again worse in one run of `wide-books`. |
-| The same, but only if admission also takes longer than applying | Chosen. Drafts move only admission, so they help only where that is the larger part. |
+| The same, but only if admission also takes longer than applying | Built in `c592a2f5`, and [removed again](#why-it-was-removed). Drafts move only admission, so they help only where that is the larger part. |
 | Followers run the searches | Not built. On one machine they use the same CPUs. Only the two loops that follow the hot shard have time, and its searches are a fifth of one loop, which drafts already move. |
 | More workers for searches | Not built. With warm pages the workers take 0.1 to 0.2 cores, and the loops 1.8. Workers share six CPUs with the logs' writers and the ledger. |
 | New orders pass a retry | Not built. Until its block is read, the request may be a new order, which must be decided in send order. A search on the loop holds nothing up anyway. |
@@ -38,6 +38,21 @@ I did not record whether the rule had caused that, and the chosen option was not
 
 In an overload, the drafts take time from the node's other loops, so the hot shard's backlog moves to other shards. In `resends`, the median shard's p99 rose from 0.7 to 3.9 s.
 The hot shard's share of the served bytes also rises, until it gets a loop of its own. In that run, this loop was 45 to 79% busy on the three nodes while nearly all others were full.
+
+## Why it was removed
+
+The third option then ran with `wide-books` at 3M/s for 20 s on `ffa3e261`, in turn with a copy that lacked the rule. All runs were verified.
+
+| Seed | Rule | Steal, s | Refused | p99, ms | Median shard's p99, ms |
+|---|---|---|---|---|---|
+| 1 | With | 10 | 53,349 | 7,012 | 301 |
+| | Without | 1 | 0 | 64 | 19 |
+| 2 | With | 5 | 0 | 2,081 | 226 |
+| | Without | 1 | 0 | 3,129 | 51 |
+
+Two more runs with the rule had a p99 of 10 and 11 s, at 72 and 3 s of steal, and refused requests. `f1030364` had 29 s and 0.6 s in turn with them, at 33 and 6 s of steal.
+So the rule probably breaks a flow that can hold without it, and helps one that collapses all the same: with it, random numbers and retries for 90 s served 2.77M/s, refused 537,390 requests and had a p99 of 29 s, at 21 s of steal.
+The *after* figures of [that flow's table](../../runs/retries-time.md) include the rule.
 
 ## Wrong guesses
 

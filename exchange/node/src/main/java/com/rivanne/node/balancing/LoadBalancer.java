@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  *   <tr><td>Give a shard a loop of its own<td>It alone outweighs the mean loop by 10%; at most
  *       once a second<td>None; the loop's other shards move.
  *   <tr><td>Let the other loops encode a loop's reports and serve its gateway sockets<td>A shard
- *       that it leads gets 600,000 requests/s, or applies for 40% of the time, or admits for 30% and longer than it applies, in 100 ms; until it has had a fifth less for 1
+ *       that it leads gets 600,000 requests/s or applies for 40% of the time, in 100 ms; until it has had a fifth less for 1
  *       s<td>None; gateways do not notice. A link between hosts has its own thread already.
  *   <tr><td>Transfer a leadership<td>The leader's loop is 12% heavier than a follower's (7% in a burst); one every
  *       0.4 s. A node that has just caught up may lead 2.5% more of the traffic each second.<td>A

@@ -46,7 +46,6 @@ final class DraftOffloader {
 
   private long sampleStartNs;
   private LeaderLoad sampledLoad = LeaderLoad.NONE;
-  private long totalPreparationNs;
   private long hotEndNs;
   private long pauseEndNs;
   // Since when the first draft, or the draining of held streams, has waited.
@@ -119,19 +118,14 @@ final class DraftOffloader {
     return requestCount;
   }
 
-  /** Returns the time that other loops have spent on this leader's drafts. */
-  long getTotalPreparationNs() {
-    return totalPreparationNs;
-  }
-
   /** Call whenever requests have arrived, with the totals of the leader. */
-  void sampleLoad(long requestCount, long applyNs, long admissionNs) {
+  void sampleLoad(long requestCount, long applyNs) {
     long nowNs = loop.getStepTimeNs();
     long elapsedNs = nowNs - sampleStartNs;
     if (elapsedNs < SAMPLE_INTERVAL_NS || otherLoops.isEmpty()) {
       return;
     }
-    var total = new LeaderLoad(requestCount, applyNs, admissionNs);
+    var total = new LeaderLoad(requestCount, applyNs);
     LeaderLoad sample = total.subtractLoad(sampledLoad);
     if (sample.isHot(elapsedNs, config.minOffloadedRequestsPerSecond(), nowNs - hotEndNs < 0)) {
       hotEndNs = nowNs + HOT_DURATION_NS;
@@ -267,7 +261,6 @@ final class DraftOffloader {
     if (stopped) {
       return;
     }
-    totalPreparationNs += durationNs;
     sizeLimit.recordDraft(draft.entries.getByteCount(), durationNs);
     otherLoops.remove(preparingLoop);
     otherLoops.addFirst(preparingLoop);

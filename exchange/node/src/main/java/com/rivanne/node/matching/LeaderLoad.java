@@ -7,41 +7,27 @@ package com.rivanne.node.matching;
  *
  * @param requestCount the requests that it has received
  * @param applyNs the time that it has spent applying them
- * @param admissionNs the time that any loop has spent turning them into entries
  */
-record LeaderLoad(long requestCount, long applyNs, long admissionNs) {
-  static final LeaderLoad NONE = new LeaderLoad(0, 0, 0);
+record LeaderLoad(long requestCount, long applyNs) {
+  static final LeaderLoad NONE = new LeaderLoad(0, 0);
 
   // Admission and sockets take a little more time than applying does.
   private static final double MIN_APPLY_SHARE = 0.4;
   private static final double MIN_LASTING_APPLY_SHARE = 0.32;
-  // Unordered IDs and old retries make admission cost more than applying. It then keeps the share
-  // of
-  // applying low, however far the leader is behind.
-  private static final double MIN_ADMISSION_SHARE = 0.3;
-  private static final double LASTING_ADMISSION_FACTOR = 0.8;
   // Of the rate that alone makes a leader hot.
   private static final double MIN_LASTING_RATE_SHARE = 0.8;
   private static final double MIN_RATE_SHARE = 0.25;
 
   LeaderLoad subtractLoad(LeaderLoad earlier) {
-    return new LeaderLoad(
-        requestCount - earlier.requestCount,
-        applyNs - earlier.applyNs,
-        admissionNs - earlier.admissionNs);
+    return new LeaderLoad(requestCount - earlier.requestCount, applyNs - earlier.applyNs);
   }
 
   /** Returns whether this load of {@code elapsedNs} makes a leader hot, or keeps it so. */
   boolean isHot(long elapsedNs, int hotRequestsPerSecond, boolean wasHot) {
     double applyShare = (double) applyNs / (double) elapsedNs;
-    double admissionShare = (double) admissionNs / (double) elapsedNs;
-    // Where applying costs more, as with wide books, drafts take too little from the loop.
-    double minAdmissionShare =
-        Math.max(MIN_ADMISSION_SHARE, applyShare) * (wasHot ? LASTING_ADMISSION_FACTOR : 1);
     return getRateShare(elapsedNs, hotRequestsPerSecond) >= (wasHot ? MIN_LASTING_RATE_SHARE : 1)
         || (isLarge(elapsedNs, hotRequestsPerSecond)
-            && (applyShare >= (wasHot ? MIN_LASTING_APPLY_SHARE : MIN_APPLY_SHARE)
-                || admissionShare >= minAdmissionShare));
+            && applyShare >= (wasHot ? MIN_LASTING_APPLY_SHARE : MIN_APPLY_SHARE));
   }
 
   /** Returns false for a shard so small that only a stall could make it look hot. */

@@ -67,8 +67,6 @@ final class RequestPipeline implements BatchAdmission.Listener {
   private long answeredRequestCount;
   private long receivedRequestCount;
   private long totalApplyNs;
-  // On this loop.
-  private long totalAdmissionNs;
   private LeaderLoad takenLoad = LeaderLoad.NONE;
   // When the oldest of proposals became the oldest.
   private long progressTimeNs;
@@ -185,19 +183,15 @@ final class RequestPipeline implements BatchAdmission.Listener {
   void addBatch(RecordQueue queue, RequestBatch batch, ByteReader records) {
     receivedRequestCount += batch.getRequestCount();
     admission.addBatch(queue, batch, records, loop.getStepTimeNs());
-    drafts.sampleLoad(receivedRequestCount, totalApplyNs, sumAdmissionNs());
+    drafts.sampleLoad(receivedRequestCount, totalApplyNs);
     scheduleDueEntry();
   }
 
   /** Returns the load since the previous call. */
   LeaderLoad takeLoad() {
     LeaderLoad earlier = takenLoad;
-    takenLoad = new LeaderLoad(receivedRequestCount, totalApplyNs, sumAdmissionNs());
+    takenLoad = new LeaderLoad(receivedRequestCount, totalApplyNs);
     return takenLoad.subtractLoad(earlier);
-  }
-
-  private long sumAdmissionNs() {
-    return totalAdmissionNs + drafts.getTotalPreparationNs();
   }
 
   @Override
@@ -343,12 +337,6 @@ final class RequestPipeline implements BatchAdmission.Listener {
     if (stopped || replica.getTerm() != term) {
       return;
     }
-    long startNs = loop.getTimeNs();
-    admitRequests();
-    totalAdmissionNs += loop.getTimeNs() - startNs;
-  }
-
-  private void admitRequests() {
     if (drafts.isSecondDraftDue()
         && unproposedEntries.isEmpty()
         && getSpace() == Space.AVAILABLE

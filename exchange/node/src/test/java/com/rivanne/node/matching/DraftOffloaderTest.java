@@ -45,22 +45,6 @@ class DraftOffloaderTest extends MatchingRoleFixture {
   }
 
   @Test
-  void shouldDraftBelowTheHotRateWhileAdmissionIsSlow() {
-    simulator.runFor(Duration.ofSeconds(10));
-    replica.proposalListener = () -> matchingHost.advanceClock(Duration.ofSeconds(1));
-    sendBatch(gateway, 1, 1, 1, createIds(1));
-    assertThat(replica.unappliedEntries).hasSizeGreaterThan(1);
-    commitEntries();
-    simulator.runFor(Duration.ofSeconds(2));
-
-    sendBatch(gateway, 1, 2, 1, createIds(BATCH_SIZE + 1));
-    assertThat(replica.unappliedEntries).hasSize(1);
-    commitEntries();
-
-    assertThat(gateway.replies).containsExactly(createAcceptances(1), createAcceptances(2));
-  }
-
-  @Test
   void shouldNotRepeatRequestsThatAnEarlierTenureLeftInTheLog() {
     selectFirm1();
     sendBatch(gateway, 1, 1, 1, createIds(1));

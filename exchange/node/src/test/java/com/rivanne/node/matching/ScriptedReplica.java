@@ -22,7 +22,6 @@ final class ScriptedReplica extends FollowerReplica {
   boolean transferring;
   boolean diskSpaceLow;
   boolean memoryLow;
-  Runnable proposalListener = () -> {};
 
   private final Host host;
   private final Executor writer;
@@ -93,7 +92,6 @@ final class ScriptedReplica extends FollowerReplica {
       return NOT_PROPOSED;
     }
     unappliedEntries.add(new Entry(term, payload));
-    proposalListener.run();
     return appliedIndex + unappliedEntries.size();
   }
 

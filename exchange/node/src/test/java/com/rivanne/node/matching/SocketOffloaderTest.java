@@ -24,7 +24,6 @@ class SocketOffloaderTest {
   private final List<Connection> gatewayConnections = new ArrayList<>();
   private SimulatedHost host;
   private double applyShare;
-  private double admissionShare;
   private int frameCount;
 
   @Test
@@ -50,25 +49,6 @@ class SocketOffloaderTest {
     applyShare = 0.35;
     assertThat(runTicks(offloader, 20, 500)).isEqualTo(LINK_COUNT);
     applyShare = 0.3;
-    assertThat(runTicks(offloader, 11, 500)).isZero();
-  }
-
-  @Test
-  void shouldOffloadALargeShardWhoseRequestsAreSlowToAdmit() {
-    SocketOffloader offloader = startNode(3);
-    applyShare = 0.25;
-    admissionShare = 0.6;
-    assertThat(runTicks(offloader, 5, 200)).as("a small shard").isZero();
-    admissionShare = 0.27;
-    assertThat(runTicks(offloader, 5, 500)).isZero();
-    admissionShare = 0.33;
-    applyShare = 0.38;
-    assertThat(runTicks(offloader, 5, 500)).as("applying costs more").isZero();
-    applyShare = 0.25;
-    assertThat(runTicks(offloader, 1, 500)).isEqualTo(LINK_COUNT);
-    admissionShare = 0.27;
-    assertThat(runTicks(offloader, 20, 500)).isEqualTo(LINK_COUNT);
-    admissionShare = 0.2;
     assertThat(runTicks(offloader, 11, 500)).isZero();
   }
 
@@ -130,9 +110,7 @@ class SocketOffloaderTest {
   private long runTicks(SocketOffloader offloader, int tickCount, int requestsPerSecond) {
     for (int tick = 0; tick < tickCount; tick++) {
       simulator.runFor(Duration.ofMillis(90));
-      var load =
-          new LeaderLoad(
-              requestsPerSecond / 10, (long) (applyShare * 1e8), (long) (admissionShare * 1e8));
+      var load = new LeaderLoad(requestsPerSecond / 10, (long) (applyShare * 1e8));
       offloader.moveSockets(List.of(LeaderLoad.NONE, load), connections);
       simulator.runFor(Duration.ofMillis(10));
     }
