@@ -11,6 +11,7 @@
 - [The changed checks since 0.4.0](changed-checks-since-0.4.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [Faults on eleven machines](faults-on-machines.md)
+- [The operator's commands at the limits, on separate machines](limits-on-machines.md)
 - [What the features cost in a burst](feature-costs.md)
 - [The heap estimate over an hour](heap-soak-of-0.5.0.md)
 - [The check of the rewritten order path](order-path-check.md)
