@@ -75,7 +75,7 @@ Independent tests (models) read these changes, unless the row says otherwise.
 | `EarlierSchemaTest`, `CreditPropertiesTest`, `CreditVenue`, `StaleCutTest`, `FakeMatchingNode`, `IndexSegmentTest`, `IdSchemeChangeTest` | Follow the new messages and formats | As strict or stricter |
 | `credit.pml` | Covers a raised cap and a skipped shard | Not reviewed |
 | `ScheduleRecoveryTest`, `Scenario` | Moved into the simulator | The same assertions, and more. The fixed seeds draw other runs. |
-| `RecoveryProcedureTest`, `SuccessorTest` | Wait until a started node has read its disk | As strict, but no longer reach those two races |
+| `SuccessorTest` | Waits until a started node has read its disk | As strict, but no longer reaches that race |
 | `MachineTest` | Follows a new method | As strict |
 | `FaultInjector`, `DiskRecoveryTest` | A fourth kind of worker had made their stalls weaker | Restored after the review |
 | `MixedBuildsTest` | The test of a diverged leader's halt stops the gateways | **Looser.** As the review asked, its former body is now an expected failure of that known issue. |

@@ -22,3 +22,4 @@
 - [Two restores were indistinguishable](restore-identity.md)
 - [Restores of two backups shared IDs after one recovery between them](restores-of-two-backups.md)
 - [Restores shared order IDs after recoveries](sequence-clock.md)
+- [`recover` called a starting node down](recover-during-a-start.md)

@@ -119,6 +119,11 @@ public record ClusterConfig(
         : shardReplicas.get(groupId);
   }
 
+  /** Returns whether {@code nodeId} is the only replica of a shard. */
+  public boolean isSoleReplica(int nodeId) {
+    return shardReplicas.contains(List.of(nodeId));
+  }
+
   /** Returns the IDs of the shards, and then the ledger's. */
   public List<Integer> listGroupIds() {
     return IntStream.concat(IntStream.range(0, getShardCount()), IntStream.of(LEDGER_GROUP_ID))

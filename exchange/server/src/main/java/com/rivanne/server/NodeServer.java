@@ -154,7 +154,7 @@ public final class NodeServer {
           "the first ledger node admits this directory to its restore");
     }
     // A restored cluster.toml may predate the shard's other replicas, and no peer would tell.
-    if (resolver.getConfig().shardReplicas().contains(List.of(node.id()))
+    if (resolver.getConfig().isSoleReplica(node.id())
         && !resolver.getDeployment().storage().trustRestartedDisk()
         && !topology.fetchTopology(TOPOLOGY_TIMEOUT)) {
       // The operator may start the ledger nodes only after this node has answered.

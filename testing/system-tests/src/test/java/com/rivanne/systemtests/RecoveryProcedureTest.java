@@ -179,13 +179,8 @@ class RecoveryProcedureTest extends UpFixture {
       outdated.runInProcess("up ledger-4 ledger-5").assertSuccess();
       waitForProblem("rivanne recover");
 
-      // A node answers "up" before it has read its disk. Every attempt must be refused.
-      String refusal =
-          Polling.waitForValue(
-              "ledger-4 has read its disk",
-              () -> commands.runInProcess("recover --accept-data-loss").assertExitCode(1).stderr(),
-              errors -> !errors.contains("ledger-4 is down"));
-      assertThat(refusal).contains("ledger-4 has missed", "rivanne replace ledger-1");
+      assertThat(commands.runInProcess("recover --accept-data-loss").assertExitCode(1).stderr())
+          .contains("ledger-4 has missed", "rivanne replace ledger-1");
     } finally {
       outdated.runInProcess("down");
     }

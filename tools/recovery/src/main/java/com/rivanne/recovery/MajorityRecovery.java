@@ -369,7 +369,12 @@ public final class MajorityRecovery {
     return groups.stream()
         .flatMap(group -> status.findUnresponsiveReplicas(group).stream())
         .distinct()
-        .map(node -> node.name() + " is down and may hold newer data; start or replace it")
+        .map(
+            node ->
+                node.name()
+                    + (status.isStarting(node)
+                        ? " is starting and may hold newer data; see 'rivanne status'"
+                        : " is down and may hold newer data; start or replace it"))
         .collect(Collectors.toCollection(ArrayList::new));
   }
 

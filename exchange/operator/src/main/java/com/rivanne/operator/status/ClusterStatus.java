@@ -165,6 +165,22 @@ public final class ClusterStatus {
         .toList();
   }
 
+  /** Returns whether {@code node} answers, but has not started its replicas or its listeners. */
+  public boolean isStarting(NodeConfig node) {
+    return statusesByNode.containsKey(node) && findStartedStatus(node).isEmpty();
+  }
+
+  /**
+   * Returns the starting nodes that need no other node to start. A gateway and a shard's only
+   * replica also wait for the ledger.
+   */
+  public List<NodeConfig> findNodesReadingDisk() {
+    return config.nodes().stream()
+        .filter(node -> node.role() != Role.GATEWAY && !config.isSoleReplica(node.id()))
+        .filter(this::isStarting)
+        .toList();
+  }
+
   /** Returns the voters that the replicas report, or the configured nodes if none answered. */
   public List<Integer> getVoterIds(int groupId) {
     return findBestAnswer(groupId)

@@ -190,7 +190,7 @@ final class Diagnosis {
             + formatShards(report.missingShards())
             + ", but has no replica there yet";
       }
-      return status.getConfig().shardReplicas().contains(List.of(report.node().id()))
+      return status.getConfig().isSoleReplica(report.node().id())
           ? "it is reading its disk, or waits for a majority of the ledger nodes"
           : "it is reading its disk";
     }

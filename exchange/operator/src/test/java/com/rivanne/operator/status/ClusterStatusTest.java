@@ -171,6 +171,22 @@ class ClusterStatusTest {
   }
 
   @Test
+  void shouldListOnlyTheStartingNodesThatNeedNoOtherNode() {
+    answersByNodeId.put(0, createStartingNode());
+    answersByNodeId.remove(1);
+    answersByNodeId.put(3, createStartingNode());
+    answersByNodeId.put(4, createStartingNode());
+    ClusterStatus status = createStatus();
+
+    assertThat(CONFIG.nodes().stream().filter(status::isStarting))
+        .extracting(NodeConfig::name)
+        .containsExactly("a", "d", "ledger");
+    assertThat(status.findNodesReadingDisk())
+        .extracting(NodeConfig::name)
+        .containsExactly("a", "ledger");
+  }
+
+  @Test
   void shouldReportThatAStartingGatewayWaitsForTheLedger() {
     var gateway = new NodeConfig(5, "gateway", Role.GATEWAY, 1);
     var report = new NodeReport(gateway, createStartingNode(), "");

@@ -5,7 +5,9 @@ import com.rivanne.cli.common.SecondsConverter;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.console.CommandException;
 import com.rivanne.console.ExitCode;
+import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.orchestration.OperatorConnection;
+import com.rivanne.orchestration.ProblemPoller;
 import com.rivanne.recovery.MajorityRecovery;
 import com.rivanne.recovery.RecoveryPlan;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import picocli.CommandLine.Option;
       "Without --accept-data-loss, only shows what it would do and what that risks."
     })
 public final class RecoverCommand extends ClusterCommand {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
   @Option(
       names = "--accept-data-loss",
@@ -36,8 +39,9 @@ public final class RecoverCommand extends ClusterCommand {
   Duration timeout = Duration.ofMinutes(2);
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     try (OperatorConnection connection = OperatorConnection.open(getClusterDirectory())) {
+      waitForDiskReads(connection);
       var recovery =
           new MajorityRecovery(connection.getSession(), CompletableFuture::join, timeout);
       RecoveryPlan plan = recovery.createPlan();
@@ -53,6 +57,20 @@ public final class RecoverCommand extends ClusterCommand {
         .println(
             "Recovered, and closed to clients. Once 'rivanne status' shows every node up, run 'rivanne audit' and 'rivanne reopen'.");
     return ExitCode.SUCCESS;
+  }
+
+  /** A node listens before it has read its disk, and reports its replicas only afterwards. */
+  private void waitForDiskReads(OperatorConnection connection)
+      throws IOException, InterruptedException {
+    var collector = new StatusCollector(connection.getSession(), STATUS_TIMEOUT);
+    ProblemPoller.waitUntilResolved(
+        () ->
+            collector.collectStatus().join().findNodesReadingDisk().stream()
+                .map(node -> node.name() + " is reading its disk")
+                .toList(),
+        timeout,
+        "no data was changed",
+        getErr());
   }
 
   private static void checkPlan(RecoveryPlan plan) {
