@@ -18,8 +18,8 @@ digest before it sends them.
 `NettingTest.shouldNotExportFillsThatDifferFromTheirDigest`. `settlement.pml` now waits for a majority.
 
 **Cost.** An epoch waits for each shard's first follower, which applies every 100 ms. The earlier measurement of that
-wait was 72 to 79 ms at the median; it was not repeated. Settlement stops while the ledger's leader reaches only one
-replica of three, or while one is down and another has halted or is repairing its files.
+wait was 72 to 79 ms at the median; it was not repeated. Settlement stopped while the ledger's leader reached only one
+replica of three, until [reports were relayed](relayed-seal-reports.md). It stops while one is down and another has halted or is repairing its files.
 
 **Not changed.** A leader still answers before its followers have applied the entry, so a diverged leader can report
 a fill to a client that then never settles.

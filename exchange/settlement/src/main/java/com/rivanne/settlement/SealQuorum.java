@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record SealQuorum(List<Vote> votes) {
   /**
-   * What one connection has reported. A node has two votes while its replica changes event loops.
+   * What one connection has reported of a replica. A node has several votes while peers relay its
+   * reports, or while its replica changes event loops.
    *
    * @param voterIds the shard's voters according to this replica, no older than its last seal
    * @param history starts at the epoch that the replica knows to be settled

@@ -6,7 +6,6 @@ import com.rivanne.cluster.Role;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Settlement while the ledger reaches only some replicas of a shard that keeps its majority. */
 class SealQuorumTest {
@@ -18,9 +17,6 @@ class SealQuorumTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The ledger's leader needs a shard's seal from two replicas, and none forwards it",
-      withExceptions = AssertionError.class)
   void shouldSettleWhileTheLedgerReachesOnlyTheLeader() {
     assertSettlesWithoutFollowers(2);
   }

@@ -10,17 +10,21 @@ import com.rivanne.node.sealing.SettlementMessage.DeltaPart;
 import com.rivanne.node.sealing.SettlementMessage.ExposurePart;
 import com.rivanne.node.sealing.SettlementMessage.LoopStatus;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
+import com.rivanne.node.sealing.SettlementMessage.RelayedReport;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.node.sealing.SettlementMessage.ShardDeparture;
 import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
 import com.rivanne.settlement.SealHistory;
+import com.rivanne.settlement.SealQuorum;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.ReconnectingLink;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +34,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class SettlementLink implements ConnectionHandler {
   private static final long RESPONSE_TIMEOUT_NS = 3 * ShardEpochs.EPOCH_DURATION_NS;
+  // Relayed votes are repeated in each epoch. The timeout only frees those of a relay that has
+  // ended.
+  private static final long RELAYED_VOTE_TIMEOUT_NS = 10 * ShardEpochs.EPOCH_DURATION_NS;
   private static final int UNREACHABLE_TICKS = 8;
   private static final int RECONNECT_TICKS = 50;
 
   private final int nodeId;
   private final EventLoop loop;
   private final ReconnectingLink link;
-  // These four describe the current connection only.
+  // These five describe the current connection only.
   private final Map<Integer, ShardStatus> statusesByShard = new HashMap<>();
   private final Map<Integer, SealHistory> historiesByShard = new HashMap<>();
+  private final List<RelayedVote> relayedVotes = new ArrayList<>();
   private final ByteWriter partialRows = new ByteWriter();
   private final ByteWriter partialReport = new ByteWriter();
   private @Nullable Connection connection;
@@ -47,6 +55,8 @@ final class SettlementLink implements ConnectionHandler {
   private long lastFrameAtNs;
   private long silentTicks;
   private boolean deltaOverdue;
+
+  private record RelayedVote(int shard, SealQuorum.Vote vote, long receiveTimeNs) {}
 
   /** The leader that uses the link. */
   interface Listener {
@@ -108,6 +118,21 @@ final class SettlementLink implements ConnectionHandler {
     return historiesByShard.get(shard);
   }
 
+  /** Adds the votes on {@code shard} of the loop's replica, and of those that it relays. */
+  void collectVotes(int shard, List<SealQuorum.Vote> votes) {
+    SealHistory history = findHistory(shard);
+    if (history != null) {
+      ShardStatus status = findStatus(shard);
+      List<Integer> voterIds = status == null ? List.of() : status.voterIds();
+      votes.add(new SealQuorum.Vote(nodeId, voterIds, history));
+    }
+    for (RelayedVote relayed : relayedVotes) {
+      if (relayed.shard() == shard) {
+        votes.add(relayed.vote());
+      }
+    }
+  }
+
   /** Returns the last status of the loop's replica of {@code shard}, also on a follower. */
   @Nullable ShardStatus findStatus(int shard) {
     return statusesByShard.get(shard);
@@ -141,6 +166,8 @@ final class SettlementLink implements ConnectionHandler {
 
   /** Call once in each epoch. */
   void onTick() {
+    long nowNs = loop.getTimeNs();
+    relayedVotes.removeIf(relayed -> nowNs - relayed.receiveTimeNs() > RELAYED_VOTE_TIMEOUT_NS);
     if (++silentTicks > RECONNECT_TICKS) {
       reconnect();
     } else if (listener == null) {
@@ -175,6 +202,10 @@ final class SettlementLink implements ConnectionHandler {
       case SealReport report -> {
         recordReport(report);
         listener.onSealReport(this, report.status().shard());
+      }
+      case RelayedReport relayed -> {
+        recordRelayedReport(relayed.nodeId(), relayed.report());
+        listener.onSealReport(this, relayed.report().status().shard());
       }
       case CutRefusal refusal -> listener.onCutRefusal(refusal.minLedgerTerm());
       case ShardDeparture departure -> historiesByShard.remove(departure.shard());
@@ -235,6 +266,14 @@ final class SettlementLink implements ConnectionHandler {
     }
   }
 
+  private void recordRelayedReport(int reporterId, SealReport report) {
+    int shard = report.status().shard();
+    relayedVotes.removeIf(
+        relayed -> relayed.shard() == shard && relayed.vote().nodeId() == reporterId);
+    var vote = new SealQuorum.Vote(reporterId, report.status().voterIds(), report.history());
+    relayedVotes.add(new RelayedVote(shard, vote, loop.getTimeNs()));
+  }
+
   private void reconnect() {
     if (connection != null) {
       link.reconnect();
@@ -248,6 +287,7 @@ final class SettlementLink implements ConnectionHandler {
     deltaOverdue = false;
     statusesByShard.clear();
     historiesByShard.clear();
+    relayedVotes.clear();
     partialRows.clear();
     partialReport.clear();
   }

@@ -7,7 +7,6 @@ import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
-import com.rivanne.settlement.SealHistory;
 import com.rivanne.settlement.SealQuorum;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.Endpoint;
@@ -66,12 +65,7 @@ final class SettlementLinks {
   SealQuorum collectReports(int shard) {
     List<SealQuorum.Vote> votes = new ArrayList<>();
     for (SettlementLink link : links) {
-      SealHistory history = link.findHistory(shard);
-      if (history != null) {
-        ShardStatus status = link.findStatus(shard);
-        List<Integer> voterIds = status == null ? List.of() : status.voterIds();
-        votes.add(new SealQuorum.Vote(link.getNodeId(), voterIds, history));
-      }
+      link.collectVotes(shard, votes);
     }
     return new SealQuorum(votes);
   }

@@ -40,8 +40,8 @@
  *   <tr><td>No cut arrives for 300 ms<td>Shards seal on their own: through the last cut plus one
  *       epoch for each 100 ms since. The next ledger leader continues from the highest epoch that a
  *       majority of some shard reports.
- *   <tr><td>A shard leader cannot reach the ledger<td>The shard's other replicas relay cuts to it
- *       and serve its deltas.
+ *   <tr><td>Some replicas of a shard cannot reach the ledger<td>Each voter that can relays the cuts
+ *       to them and their seal reports to the ledger, and serves the deltas.
  *   <tr><td>A replica does not deliver a delta<td>The ledger asks another: at once if the
  *       connection closed, after 300 ms of silence, or after 1 s otherwise.
  *   <tr><td>The ledger leader cannot reach a majority of some shard's voters, not counting those

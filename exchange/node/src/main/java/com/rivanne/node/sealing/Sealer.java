@@ -3,6 +3,7 @@ package com.rivanne.node.sealing;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.codec.ByteReader;
@@ -13,12 +14,12 @@ import com.rivanne.node.sealing.SettlementMessage.ExposurePart;
 import com.rivanne.node.sealing.SettlementMessage.ExposureRequest;
 import com.rivanne.node.sealing.SettlementMessage.LoopStatus;
 import com.rivanne.node.sealing.SettlementMessage.Probe;
+import com.rivanne.node.sealing.SettlementMessage.RelayedReport;
 import com.rivanne.node.sealing.SettlementMessage.SealReport;
 import com.rivanne.node.sealing.SettlementMessage.ShardDeparture;
 import com.rivanne.node.sealing.SettlementMessage.ShardStatus;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.DeltaLease;
-import com.rivanne.settlement.SealHistory;
 import com.rivanne.settlement.ShardEpochs;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.ConnectionHandler;
@@ -28,8 +29,10 @@ import com.rivanne.transport.Host;
 import com.rivanne.transport.WorkerKind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ public final class Sealer {
   private static final long UNREACHABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop loop;
+  private final ClusterView cluster;
   private final CutRelay relay;
   private final DeltaExporter exporter;
   private final List<Integer> ledgerNodeIds;
@@ -58,7 +62,8 @@ public final class Sealer {
 
   public Sealer(Host host, int loopIndex, ClusterView cluster, NodeConfig node) {
     loop = host.getEventLoops().get(loopIndex);
-    relay = new CutRelay(loop, () -> listPeers(cluster.getConfig(), node, loopIndex), this::onCut);
+    this.cluster = cluster;
+    relay = new CutRelay(loop, () -> listPeers(node, loopIndex), new RelayListener());
     // A pooled worker would wait behind snapshots, or delay the reads that orders wait for.
     exporter =
         new DeltaExporter(loop, host.createWorker("netting-" + loopIndex, WorkerKind.DEDICATED));
@@ -117,9 +122,14 @@ public final class Sealer {
     }
   }
 
-  private static List<Endpoint.Service> listPeers(
-      ClusterConfig config, NodeConfig node, int loopIndex) {
-    return config.getPeers(node.id()).stream()
+  /** During a move, a voter need not be in the configured placement. */
+  private List<Endpoint.Service> listPeers(NodeConfig node, int loopIndex) {
+    ClusterConfig config = cluster.getConfig();
+    Set<Integer> peerIds = new HashSet<>();
+    config.getPeers(node.id()).forEach(peer -> peerIds.add(peer.id()));
+    shards.values().forEach(hosted -> peerIds.addAll(hosted.shard().getReplica().getVoterIds()));
+    return config.getNodes(Role.MATCHING).stream()
+        .filter(peer -> peer.id() != node.id() && peerIds.contains(peer.id()))
         .map(
             peer -> peer.listEndpoints(ServiceId.SETTLEMENT).get(loopIndex % peer.eventLoopCount()))
         .toList();
@@ -155,6 +165,38 @@ public final class Sealer {
           shard.hasEndingAuctions(),
           shard.hasOverdueAuctions(),
           shard.hasCreditLimits());
+    }
+
+    /** Returns the seals from {@code firstEpoch}, or from the settled epoch if that is later. */
+    SealReport createReport(long firstEpoch) {
+      ShardEpochs epochs = shard.getEpochs();
+      long settledEpoch = epochs.getSettledEpoch();
+      return new SealReport(
+          getStatus(), settledEpoch, epochs.getHistoryFrom(Math.max(firstEpoch, settledEpoch)));
+    }
+  }
+
+  private final class RelayListener implements CutRelay.Listener {
+    @Override
+    public void onCut(Cut cut) {
+      Sealer.this.onCut(cut);
+    }
+
+    @Override
+    public List<SealReport> createReports(int peerId) {
+      return shards.values().stream()
+          .filter(hosted -> hosted.shard().getReplica().getVoterIds().contains(peerId))
+          .map(hosted -> hosted.createReport(0))
+          .toList();
+    }
+
+    @Override
+    public void onPeerReport(int peerId, SealReport report) {
+      if (cluster.getConfig().findNode(peerId).map(NodeConfig::role).orElse(null)
+          == Role.MATCHING) {
+        var relayed = new RelayedReport(peerId, report);
+        subscribers.forEach(subscriber -> relayed.send(subscriber.connection));
+      }
     }
   }
 
@@ -235,9 +277,7 @@ public final class Sealer {
       long reportedEpoch = reportedEpochs.getOrDefault(shardNumber, -1L);
       if (epochs.getSealedEpoch() > reportedEpoch) {
         reportedEpochs.put(shardNumber, epochs.getSealedEpoch());
-        long settledEpoch = epochs.getSettledEpoch();
-        SealHistory history = epochs.getHistoryFrom(Math.max(reportedEpoch, settledEpoch));
-        new SealReport(hosted.getStatus(), settledEpoch, history).send(connection);
+        hosted.createReport(reportedEpoch).send(connection);
       }
     }
   }

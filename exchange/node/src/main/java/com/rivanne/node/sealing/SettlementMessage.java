@@ -53,9 +53,9 @@ public sealed interface SettlementMessage {
       case LoopStatus.TYPE -> new LoopStatus(ListCodec.readList(frame, ShardStatus::readFrom));
       case CutRefusal.TYPE -> new CutRefusal(frame.readVarLong());
       case Probe.TYPE -> new Probe();
-      case SealReport.TYPE ->
-          new SealReport(
-              ShardStatus.readFrom(frame), frame.readVarLong(), SealHistory.readFrom(frame));
+      case SealReport.TYPE -> SealReport.readFields(frame);
+      case RelayedReport.TYPE ->
+          new RelayedReport(frame.readVarInt(), SealReport.readFields(frame));
       case ShardDeparture.TYPE -> new ShardDeparture(frame.readVarInt());
       case DeltaRequest.TYPE -> new DeltaRequest(frame.readVarInt(), frame.readVarLong());
       case DeltaPart.TYPE ->
@@ -183,7 +183,8 @@ public sealed interface SettlementMessage {
   }
 
   /**
-   * The seals that a replica has applied since its last report on this connection.
+   * The seals that a replica has applied since its last report on this connection. A report in
+   * answer to a relayed cut has all seals from {@code settledEpoch}.
    *
    * @param status as of this report, so that no seal counts under voters from before it
    * @param settledEpoch the replica has discarded its deltas through this epoch
@@ -192,12 +193,33 @@ public sealed interface SettlementMessage {
       implements SettlementMessage {
     private static final int TYPE = 3;
 
+    private static SealReport readFields(ByteReader reader) {
+      return new SealReport(
+          ShardStatus.readFrom(reader), reader.readVarLong(), SealHistory.readFrom(reader));
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TYPE);
+      writeFields(writer);
+    }
+
+    private void writeFields(ByteWriter writer) {
       status.writeTo(writer);
       writer.writeVarLong(settledEpoch);
       history.writeTo(writer);
+    }
+  }
+
+  /** The report with which {@code nodeId} has answered a cut that the sender relayed to it. */
+  record RelayedReport(int nodeId, SealReport report) implements SettlementMessage {
+    private static final int TYPE = 9;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarInt(nodeId);
+      report.writeFields(writer);
     }
   }
 

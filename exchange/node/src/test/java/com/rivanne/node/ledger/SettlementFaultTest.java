@@ -121,6 +121,34 @@ class SettlementFaultTest {
     cluster.assertEveryFillSettledOnce();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldKeepSettlingWhileTheLedgerReachesOneReplica(int replicaIndex) {
+    SettlementCluster cluster = new SettlementCluster(1);
+    cutOffLedgerExceptFrom(cluster, FIRST_SHARD_NODES.get(replicaIndex));
+
+    cluster.runForMillis(12_000);
+    int leaderId = cluster.awaitLeader(LEDGER_NODES);
+    cluster.killNode(leaderId);
+    cluster.startNode(leaderId);
+
+    assertRecovery(cluster);
+  }
+
+  @Test
+  void shouldNotSettleTheFillsOfADivergedReplicaThatRelaysTheOthersReports() {
+    SettlementCluster cluster = new SettlementCluster(1);
+    int nodeId = FIRST_SHARD_NODES.getLast();
+    cutOffLedgerExceptFrom(cluster, nodeId);
+    cluster.runForMillis(3000);
+
+    cluster.getEpochs(nodeId).addFill(0, 1, 2, 100, 5);
+    long divergedEpoch = cluster.getEpochs(nodeId).getOpenEpoch();
+    cluster.runForMillis(3000);
+
+    assertThat(cluster.getSettledEpoch()).isEqualTo(divergedEpoch - 1);
+  }
+
   @Test
   void shouldHandOverUntilLedgerLeaderReachesEveryShard() {
     SettlementCluster cluster = new SettlementCluster(1);
@@ -334,6 +362,14 @@ class SettlementFaultTest {
     var response = (CalendarResponse) cluster.awaitResponse(leaderId, new CalendarRequest(2, null));
 
     assertThat(response.calendar().isClosing()).isTrue();
+  }
+
+  private static void cutOffLedgerExceptFrom(SettlementCluster cluster, int reachedId) {
+    for (int ledgerId : LEDGER_NODES) {
+      FIRST_SHARD_NODES.stream()
+          .filter(nodeId -> nodeId != reachedId)
+          .forEach(nodeId -> cluster.simulator.getNetwork().partitionHosts(ledgerId, nodeId));
+    }
   }
 
   private static void assertRecovery(SettlementCluster cluster) {
