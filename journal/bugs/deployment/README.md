@@ -26,3 +26,6 @@
 - [`up NODE` on another machine started a second process and reported success](up-on-another-machine.md)
 - [Each rack of an earlier cluster counted as a zone](zone-labels-with-a-rack.md)
 - [The heaps of `up` grew inside pauses of 3 s](heap-growth-in-a-pause.md)
+- [`restore` wrote every private key to every machine](keys-of-a-restore.md)
+- [A client accepted any node's certificate as a gateway's](gateway-certificates.md)
+- [A name counted as local only by its first address](later-local-address.md)

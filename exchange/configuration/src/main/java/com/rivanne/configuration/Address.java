@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,13 +28,27 @@ public record Address(String host, int port) {
     return InetSocketAddress.createUnresolved(host, port);
   }
 
-  /** Returns whether this address belongs to a network interface of this machine. */
+  /** Returns what a listener binds: the first local address of {@code host}, if it has one. */
+  public InetSocketAddress toBindAddress() {
+    return InetSocketAddress.createUnresolved(
+        findLocalAddress().map(InetAddress::getHostAddress).orElse(host), port);
+  }
+
+  /** Returns whether an address of {@code host} belongs to a network interface of this machine. */
   boolean isLocal() {
+    return findLocalAddress().isPresent();
+  }
+
+  private Optional<InetAddress> findLocalAddress() {
     try {
-      InetAddress address = InetAddress.getAllByName(host)[0];
-      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+      for (InetAddress address : InetAddress.getAllByName(host)) {
+        if (address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null) {
+          return Optional.of(address);
+        }
+      }
+      return Optional.empty();
     } catch (IOException exception) {
-      return false;
+      return Optional.empty();
     }
   }
 

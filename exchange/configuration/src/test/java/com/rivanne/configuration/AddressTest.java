@@ -3,7 +3,6 @@ package com.rivanne.configuration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resolves names from the hosts file in the test resources, and opens no connection. */
 class AddressTest {
@@ -13,10 +12,13 @@ class AddressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the first address of a name is examined",
-      withExceptions = AssertionError.class)
   void shouldBeLocalIfALaterAddressOfItsNameIs() {
     assertThat(new Address("local-last.test", 1).isLocal()).isTrue();
+  }
+
+  @Test
+  void shouldBindTheLocalAddressOfItsName() {
+    assertThat(new Address("local-last.test", 1).toBindAddress().getHostString())
+        .isEqualTo("127.0.0.1");
   }
 }

@@ -32,7 +32,7 @@ public record ListenerContext(
   /** Returns the address to bind, or null if the node does not have {@code listener}. */
   @Nullable InetSocketAddress findBindAddress(Listener listener) {
     NodeAddresses.Port port = deployment.getAddresses(node).listeners().get(listener);
-    return port == null ? null : port.listen().toSocketAddress();
+    return port == null ? null : port.listen().toBindAddress();
   }
 
   /** Returns where this process reaches its own gateway as a client. */

@@ -297,8 +297,8 @@ public final class NodeServer {
     return new HostSettings(
         node.id(),
         node.eventLoopCount(),
-        addresses.nodePort().listen().toSocketAddress(),
-        addresses.clientPort() == null ? null : addresses.clientPort().listen().toSocketAddress(),
+        addresses.nodePort().listen().toBindAddress(),
+        addresses.clientPort() == null ? null : addresses.clientPort().listen().toBindAddress(),
         new CertificateFiles(directory).readCredential(nodeName),
         resolver);
   }

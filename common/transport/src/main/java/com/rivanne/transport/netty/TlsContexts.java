@@ -22,17 +22,18 @@ public final class TlsContexts {
   private static final String PROTOCOL = "TLSv1.3";
   private static final long CLOSE_FLUSH_TIMEOUT_MS = 100;
   // Netty passes the key through a store in memory. PKCS12 would run PBKDF2 twice for that.
-  private static final String KEY_STORE_TYPE = "JKS";
+  static final String KEY_STORE_TYPE = "JKS";
 
   private TlsContexts() {}
 
   static SslContext createForClient(X509Certificate authority) {
-    return buildContext(createDialerBuilder(authority));
+    return buildContext(createDialerBuilder().trustManager(authority));
   }
 
   static SslContext createForNodeDialer(NodeCredential credential) {
     return buildContext(
-        createDialerBuilder(credential.authority())
+        createDialerBuilder()
+            .trustManager(new NodeTrustManager(credential.authority()))
             .keyManager(credential.privateKey(), credential.certificate()));
   }
 
@@ -61,11 +62,9 @@ public final class TlsContexts {
     }
   }
 
-  private static SslContextBuilder createDialerBuilder(X509Certificate authority) {
+  private static SslContextBuilder createDialerBuilder() {
     // The authority signs only this cluster's nodes, which are known by name and not by address.
-    return SslContextBuilder.forClient()
-        .trustManager(authority)
-        .endpointIdentificationAlgorithm(null);
+    return SslContextBuilder.forClient().endpointIdentificationAlgorithm(null);
   }
 
   private static SslContext buildContext(SslContextBuilder builder) {

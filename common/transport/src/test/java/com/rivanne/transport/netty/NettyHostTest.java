@@ -117,7 +117,7 @@ class NettyHostTest extends HostFixture {
 
   @Test
   @ExpectedToFail(
-      value = "A client accepts any certificate of its cluster's authority",
+      value = "Certificates from before release 0.5.0 do not state whether they are a gateway's",
       withExceptions = AssertionError.class)
   void shouldNotAcceptOperatorCertificateAsGateways() throws Exception {
     NettyHost host = startHost(2, certificates.issueCredential(NodeCredential.OPERATOR_NAME));

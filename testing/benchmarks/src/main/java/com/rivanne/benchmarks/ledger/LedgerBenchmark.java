@@ -49,7 +49,7 @@ public final class LedgerBenchmark {
         new HostSettings(
             node.id(),
             node.eventLoopCount(),
-            resolver.getDeployment().getAddresses(node).nodePort().listen().toSocketAddress(),
+            resolver.getDeployment().getAddresses(node).nodePort().listen().toBindAddress(),
             null,
             new CertificateFiles(directory).readCredential(node.name()),
             resolver);

@@ -19,11 +19,13 @@ import com.rivanne.configuration.security.CredentialFiles;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
 import com.rivanne.deployment.planning.PortAllocator;
+import com.rivanne.deployment.security.BundleCredentials;
 import com.rivanne.node.Node;
 import com.rivanne.node.NodeSettings;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.storage.local.LocalDirectory;
 import com.rivanne.storage.local.SpaceRetry;
+import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,6 +41,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Create the cluster directory and this machine's nodes from a backup. Start them with 'up'.",
+      "A host of a cluster on several machines gets only the keys of its own nodes.",
       "Everything after the backup is lost. Never overwrites a cluster."
     })
 public final class RestoreCommand extends ClusterCommand {
@@ -52,7 +55,8 @@ public final class RestoreCommand extends ClusterCommand {
   @Parameters(
       index = "1..*",
       paramLabel = "NODE",
-      description = "All nodes of this machine (default: those with a local address).")
+      description =
+          "All nodes of this machine (default: those with a local address), or 'operator' for the directory with all keys.")
   List<String> nodeNames = new ArrayList<>();
 
   @Option(
@@ -84,13 +88,18 @@ public final class RestoreCommand extends ClusterCommand {
     ClusterDirectory source = new BackupConfiguration(path).getDirectory(backup);
     Map<String, byte[]> configuration = readConfiguration(source, backup);
     Deployment deployment = assignAddresses(ClusterFileReader.readDeployment(source));
-    List<NodeConfig> nodes =
-        nodeNames.isEmpty()
-            ? deployment.selectLocalNodes(nodeNames)
-            : deployment.selectNodes(nodeNames);
-    if (nodes.isEmpty()) {
-      throw new InputException(
-          "no node has an address on this machine; name the nodes, or pass --loopback");
+    List<NodeConfig> nodes = selectNodes(deployment);
+    boolean isWholeClusterLocal =
+        deployment.addLocalNodes(nodes).equals(deployment.config().nodes());
+    boolean hasAllKeys = isWholeClusterLocal || nodeNames.contains(NodeCredential.OPERATOR_NAME);
+    if (!hasAllKeys) {
+      configuration
+          .keySet()
+          .retainAll(
+              nodes.stream()
+                  .flatMap(node -> BundleCredentials.listNodeFiles(source, node).stream())
+                  .map(file -> source.root().relativize(file).toString())
+                  .toList());
     }
     DurableFiles.createTopDirectory(target.root());
     for (NodeConfig node : nodes) {
@@ -124,8 +133,26 @@ public final class RestoreCommand extends ClusterCommand {
                 + backup.settledEpoch()
                 + " in "
                 + target.root()
-                + ". Run 'rivanne up', and then 'rivanne reopen' to admit clients.");
+                + (isWholeClusterLocal
+                    ? ". Run 'rivanne up', and then 'rivanne reopen' to admit clients."
+                    : ". Start each node with 'rivanne node'. Then run 'rivanne reopen' in the directory that 'rivanne restore BACKUP operator' creates, to admit clients."));
     return ExitCode.SUCCESS;
+  }
+
+  private List<NodeConfig> selectNodes(Deployment deployment) {
+    if (!nodeNames.isEmpty()) {
+      return nodeNames.stream()
+          .filter(name -> !name.equals(NodeCredential.OPERATOR_NAME))
+          .distinct()
+          .map(deployment::getNode)
+          .toList();
+    }
+    List<NodeConfig> nodes = deployment.selectLocalNodes(nodeNames);
+    if (nodes.isEmpty()) {
+      throw new InputException(
+          "no node has an address on this machine; name the nodes or 'operator', or pass --loopback");
+    }
+    return nodes;
   }
 
   private Map<String, byte[]> readConfiguration(ClusterDirectory source, Backup backup)

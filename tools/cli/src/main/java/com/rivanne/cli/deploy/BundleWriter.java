@@ -1,16 +1,15 @@
 package com.rivanne.cli.deploy;
 
 import com.rivanne.cluster.NodeConfig;
-import com.rivanne.cluster.Role;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.DurableFiles;
 import com.rivanne.configuration.RestoreRecord;
-import com.rivanne.configuration.security.InitialCredentials;
 import com.rivanne.console.input.TextFiles;
 import com.rivanne.console.output.OutputFormat;
 import com.rivanne.console.output.RowWriter;
 import com.rivanne.deployment.planning.Machine;
+import com.rivanne.deployment.security.BundleCredentials;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
 import java.io.IOException;
@@ -26,10 +25,8 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
   /** Also writes the operator's bundle. {@code format} works only if {@code isUnformatted}. */
   void writeBundles(List<NodeConfig> nodes, boolean isUnformatted) throws IOException {
     for (NodeConfig node : nodes) {
-      ClusterDirectory bundle = writeCommonFiles(node.name());
-      if (node.role() == Role.LEDGER) {
-        copyFile(source.getInitialCredentialsFile(), bundle);
-      }
+      ClusterDirectory bundle =
+          writeCommonFiles(node.name(), BundleCredentials.listNodeFiles(source, node));
       DurableFiles.writeFile(bundle.root().resolve("node.env"), formatEnvironment(node));
       if (isUnformatted) {
         DurableFiles.writeFile(
@@ -39,13 +36,12 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
         DurableFiles.deleteFile(bundle.getUnformattedMarkerFile());
       }
     }
-    ClusterDirectory operatorBundle = writeCommonFiles(NodeCredential.OPERATOR_NAME);
+    ClusterDirectory operatorBundle =
+        writeCommonFiles(NodeCredential.OPERATOR_NAME, BundleCredentials.listOperatorFiles(source));
     Optional<RestoreRecord> restore = RestoreRecord.readFile(source);
     if (restore.isPresent()) {
       restore.get().withoutNodes().writeFile(operatorBundle);
     }
-    copyFile(source.getOperatorCredentialFile(), operatorBundle);
-    copyFile(source.getClientCredentialFile(InitialCredentials.DASHBOARD_NAME), operatorBundle);
   }
 
   void printBundles(List<NodeConfig> nodes, OutputFormat format, PrintWriter out) {
@@ -61,21 +57,18 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
     }
   }
 
-  private ClusterDirectory writeCommonFiles(String name) throws IOException {
+  private ClusterDirectory writeCommonFiles(String name, List<Path> credentialFiles)
+      throws IOException {
     ClusterDirectory bundle = source.getBundle(name);
     copyFile(source.getConfigFile(), bundle);
     copyFile(source.getInstrumentFile(), bundle);
     if (FileStatus.exists(source.getRestoreFile())) {
       copyFile(source.getRestoreFile(), bundle);
     }
-    copyCredential(ClusterDirectory.AUTHORITY_NAME + ".crt", bundle);
-    copyCredential(name + ".key", bundle);
-    copyCredential(name + ".crt", bundle);
+    for (Path file : credentialFiles) {
+      copyFile(file, bundle);
+    }
     return bundle;
-  }
-
-  private void copyCredential(String fileName, ClusterDirectory bundle) throws IOException {
-    copyFile(source.getCredentialDirectory().resolve(fileName), bundle);
   }
 
   private void copyFile(Path file, ClusterDirectory bundle) throws IOException {

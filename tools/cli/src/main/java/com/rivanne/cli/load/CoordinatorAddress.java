@@ -28,7 +28,7 @@ record CoordinatorAddress(Address address, NodeCredential operator) implements N
 
   NettyHost openListener() throws IOException {
     return new NettyHost(
-        new HostSettings(NODE_ID, 1, address.toSocketAddress(), null, operator, this),
+        new HostSettings(NODE_ID, 1, address.toBindAddress(), null, operator, this),
         FatalErrors::haltProcess);
   }
 

@@ -3,6 +3,7 @@ package com.rivanne.deployment.security;
 import static com.rivanne.configuration.ClusterDirectory.AUTHORITY_NAME;
 
 import com.rivanne.cluster.NodeConfig;
+import com.rivanne.cluster.Role;
 import com.rivanne.configuration.ClusterDirectory;
 import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.security.CertificateFiles;
@@ -44,8 +45,6 @@ public final class CertificateAuthority {
 
   private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
   private static final int SERIAL_NUMBER_BITS = 127;
-  // The operator listens when it coordinates the load of several hosts.
-  private static final List<String> OPERATOR_SERVER_NAMES = List.of(NodeCredential.OPERATOR_NAME);
 
   private final CertificateFiles files;
   private final SecureRandom random = new SecureRandom();
@@ -64,7 +63,7 @@ public final class CertificateAuthority {
         authority.createRoot("Rivanne cluster " + deployment.config().clusterId());
       }
       if (files.hasKey(AUTHORITY_NAME)) {
-        authority.issueIfMissing(NodeCredential.OPERATOR_NAME, OPERATOR_SERVER_NAMES);
+        authority.issueIfMissing(NodeCredential.OPERATOR_NAME, List.of());
         for (NodeConfig node : deployment.config().nodes()) {
           authority.issueIfMissing(node.name(), listServerNames(node, deployment));
         }
@@ -96,7 +95,7 @@ public final class CertificateAuthority {
       throws IOException {
     List<String> serverNames =
         name.equals(NodeCredential.OPERATOR_NAME)
-            ? OPERATOR_SERVER_NAMES
+            ? List.of()
             : listServerNames(deployment.getNode(name), deployment);
     try {
       return new CertificateAuthority(new CertificateFiles(directory))
@@ -118,7 +117,6 @@ public final class CertificateAuthority {
         AUTHORITY_NAME, keys.getPrivate(), signCertificate(certificate, keys.getPrivate()));
   }
 
-  /** A certificate without {@code serverNames} can only dial. */
   private void issueIfMissing(String name, List<String> serverNames)
       throws GeneralSecurityException, IOException, OperatorCreationException {
     if (files.hasCertificate(name)) {
@@ -129,6 +127,7 @@ public final class CertificateAuthority {
         name, keys.getPrivate(), certifyKey(name, serverNames, keys.getPublic(), VALIDITY));
   }
 
+  /** Clients refuse a certificate without {@code serverNames}; node ports accept it. */
   private byte[] certifyKey(String name, List<String> serverNames, PublicKey key, Duration validity)
       throws GeneralSecurityException, IOException, OperatorCreationException {
     X509Certificate root = files.readCertificate(AUTHORITY_NAME);
@@ -170,8 +169,11 @@ public final class CertificateAuthority {
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
-  /** Includes the node's hosts, for clients whose TLS library verifies host names. */
+  /** Only a gateway has any. They include its hosts, for TLS libraries that verify host names. */
   private static List<String> listServerNames(NodeConfig node, Deployment deployment) {
+    if (node.role() != Role.GATEWAY) {
+      return List.of();
+    }
     Stream<String> hosts =
         deployment.getAddresses(node).listPorts().stream()
             .map(port -> port.advertised().host().replaceAll("[\\[\\]]", ""))
