@@ -28,3 +28,4 @@
 - [An auction above its reference price exceeds value and credit limits](limits-at-the-auction-price.md) (open)
 - [Large orders waited for a count although half of the limit was free](grant-surplus-lowered-the-caps.md)
 - [An uneven assignment of loops outlasted every stall](frozen-loop-assignment.md)
+- [A stalled loop stopped a hot shard on another loop](stalled-loop-stops-hot-shard.md)

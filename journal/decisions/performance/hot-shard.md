@@ -32,6 +32,7 @@ busy Xeon with 8 shards. The state machine became cheaper meanwhile, which under
 
 A socket moves with `tryMoveToLoop`, as a gateway's sessions do, so the gateway sees no change of leader and resends nothing. Each socket
 goes to another loop, because `news` leaves none of them idle. Raft's two sockets stay, and take 3 to 7%.
+A [lease](../../bugs/matching/stalled-loop-stops-hot-shard.md) later replaced the move.
 
 ## Giving the shard its loop in time
 

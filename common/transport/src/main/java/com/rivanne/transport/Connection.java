@@ -2,6 +2,7 @@ package com.rivanne.transport;
 
 import com.rivanne.codec.ByteWriter;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An ordered, reliable stream of frames in each direction. Owned by one event loop. */
 public interface Connection {
@@ -111,6 +112,17 @@ public interface Connection {
    */
   default boolean tryMoveToLoop(EventLoop target, Acceptor acceptor) {
     return false;
+  }
+
+  /**
+   * Stops reading, and returns a lease for {@code borrower}, another loop of this host. The handler
+   * still gets every frame on this loop. Closing revokes the lease. For {@link
+   * OffloadableConnection}.
+   *
+   * @return null, with nothing changed, unless the socket is open and accepts all queued frames
+   */
+  default @Nullable SocketLease tryLendSocket(EventLoop borrower) {
+    return null;
   }
 
   /**

@@ -1,12 +1,9 @@
 package com.rivanne.transport;
 
-import com.rivanne.codec.ByteReader;
-import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.LittleEndian;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -32,6 +29,7 @@ final class FramePipe {
     }
   }
 
+  private final Queue<Buffer> submittedBuffers = new ConcurrentLinkedQueue<>();
   private final Queue<Buffer> spareBuffers = new ConcurrentLinkedQueue<>();
   private final AtomicLong unreadBytes = new AtomicLong();
   private Buffer openBuffer = new Buffer();
@@ -45,29 +43,37 @@ final class FramePipe {
     return openBuffer.getByteCount() + unreadBytes.get();
   }
 
+  /** As {@link #getQueuedBytes}, without the open buffer. Thread-safe. */
+  long getSubmittedBytes() {
+    return unreadBytes.get();
+  }
+
   void addTask(int byteCount, Consumer<Connection> write) {
     openBuffer.tasks.add(new Task(openBuffer.frames.getLength(), write));
     openBuffer.taskBytes += byteCount;
   }
 
-  static void copyFrame(ByteReader frame, ByteWriter target) {
-    target.writeBytes(frame.getArray(), frame.getPosition(), frame.getRemaining());
-  }
-
-  /** Delivers the open buffer to {@code receiver} and {@code connection}, on {@code executor}. */
-  void sendBuffer(Executor executor, Connection connection, ConnectionHandler receiver) {
+  /** Passes the open buffer to {@link #writeBuffers}. Returns false if it is empty. */
+  boolean submitBuffer() {
     Buffer buffer = openBuffer;
     if (buffer.frames.getLength() == 0 && buffer.tasks.isEmpty()) {
-      return;
+      return false;
     }
     Buffer spareBuffer = spareBuffers.poll();
     openBuffer = spareBuffer != null ? spareBuffer : new Buffer();
     unreadBytes.addAndGet(buffer.getByteCount());
-    executor.execute(() -> deliverBuffer(buffer, connection, receiver));
+    submittedBuffers.add(buffer);
+    return true;
   }
 
-  private void deliverBuffer(Buffer buffer, Connection connection, ConnectionHandler receiver) {
-    ByteReader frame = new ByteReader();
+  /** Writes the submitted buffers to {@code connection}. Any one thread at a time may call it. */
+  void writeBuffers(Connection connection) {
+    while (!submittedBuffers.isEmpty()) {
+      writeBuffer(submittedBuffers.remove(), connection);
+    }
+  }
+
+  private void writeBuffer(Buffer buffer, Connection connection) {
     byte[] bytes = buffer.frames.getArray();
     for (int offset = 0; offset < buffer.frames.getLength() || !buffer.tasks.isEmpty(); ) {
       if (!buffer.tasks.isEmpty() && buffer.tasks.element().offset() == offset) {
@@ -75,7 +81,8 @@ final class FramePipe {
       } else {
         int payloadBytes = LittleEndian.getInt(bytes, offset);
         offset += FrameEncoder.HEADER_BYTES;
-        receiver.onFrame(connection, frame.wrap(bytes, offset, payloadBytes));
+        connection.beginFrame().writeBytes(bytes, offset, payloadBytes);
+        connection.endFrame();
         offset += payloadBytes;
       }
     }

@@ -13,8 +13,12 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.FrameEncoder;
+import com.rivanne.transport.SocketLease;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated connection. */
 final class SimulatedConnection implements Connection {
@@ -36,6 +40,7 @@ final class SimulatedConnection implements Connection {
   private State state = State.CONNECTING;
   private boolean readingEnabled = true;
   private boolean endSent;
+  private @Nullable Lease lease;
 
   private SimulatedConnection(
       Simulator simulator,
@@ -48,7 +53,7 @@ final class SimulatedConnection implements Connection {
     this.peerNodeId = peerNodeId;
     output = toPeer;
     input = fromPeer;
-    input.setArrivalListener(() -> loop.execute(this::deliverFrames));
+    input.setArrivalListener(this::onArrival);
     loop.getHost().addConnection(this);
   }
 
@@ -141,12 +146,25 @@ final class SimulatedConnection implements Connection {
     return true;
   }
 
+  @Override
+  public @Nullable SocketLease tryLendSocket(EventLoop borrower) {
+    flushFrames();
+    if (state != State.OPEN || getQueuedBytes() > 0) {
+      return null;
+    }
+    lease = new Lease(borrower);
+    return lease;
+  }
+
   Route getRoute() {
     return output.getRoute();
   }
 
   void closeWithReason(String reason) {
     if (state != State.CLOSED) {
+      if (lease != null) {
+        lease.revoke();
+      }
       flushFrames();
       markClosed();
       output.dropLastFrames(0);
@@ -170,13 +188,17 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void flushFrames() {
-    if (state != State.OPEN) {
-      return;
+    if (state == State.OPEN) {
+      sendFrames(encoder);
+      encoder.clear();
     }
-    byte[] frames = encoder.getArray();
+  }
+
+  private void sendFrames(FrameEncoder source) {
+    byte[] frames = source.getArray();
     long delayNs = 0;
     int offset = 0;
-    while (offset < encoder.getLength()) {
+    while (offset < source.getLength()) {
       if (offset == 0 || loop.getRandom().nextDouble() < SPLIT_PROBABILITY) {
         delayNs = simulator.getNetwork().drawDelayNs();
       }
@@ -184,7 +206,6 @@ final class SimulatedConnection implements Connection {
       output.sendFrame(Arrays.copyOfRange(frames, offset, endOffset), delayNs);
       offset = endOffset;
     }
-    encoder.clear();
   }
 
   /** Runs when the connection request reaches the target host. */
@@ -227,23 +248,38 @@ final class SimulatedConnection implements Connection {
     }
   }
 
+  private void onArrival() {
+    if (lease == null) {
+      loop.execute(this::deliverFrames);
+    } else {
+      lease.scheduleRead();
+    }
+  }
+
   private void deliverFrames() {
+    if (lease != null) {
+      return;
+    }
     while (state == State.OPEN && readingEnabled) {
       byte[] frame = input.pollFrame();
       if (frame == null) {
         break;
       }
-      try {
-        handler.onFrame(this, reader.wrap(frame, HEADER_BYTES, frame.length - HEADER_BYTES));
-      } catch (MalformedDataException exception) {
-        encoder.discardOpenFrame();
-        closeWithReason("malformed frame: " + exception.getMessage());
-      }
-      Arrays.fill(frame, POISON);
+      deliverFrame(frame);
     }
     if (input.isAtEnd()) {
       closeWithReason("closed by peer");
     }
+  }
+
+  private void deliverFrame(byte[] frame) {
+    try {
+      handler.onFrame(this, reader.wrap(frame, HEADER_BYTES, frame.length - HEADER_BYTES));
+    } catch (MalformedDataException exception) {
+      encoder.discardOpenFrame();
+      closeWithReason("malformed frame: " + exception.getMessage());
+    }
+    Arrays.fill(frame, POISON);
   }
 
   private void sendPacket(Route route, Runnable delivery) {
@@ -259,6 +295,65 @@ final class SimulatedConnection implements Connection {
     if (!endSent) {
       endSent = true;
       output.sendEnd();
+    }
+  }
+
+  private final class Lease extends SocketLease {
+    private final EventLoop borrower;
+    private final Queue<byte[]> readFrames = new ArrayDeque<>();
+
+    Lease(EventLoop borrower) {
+      super(loop, borrower, SimulatedConnection.this);
+      this.borrower = borrower;
+    }
+
+    void scheduleRead() {
+      borrower.execute(() -> runIfActive(this::readSocket));
+    }
+
+    @Override
+    protected void watchSocket() {
+      readSocket();
+    }
+
+    @Override
+    protected void readSocket() {
+      for (byte[] frame = input.pollFrame(); frame != null; frame = input.pollFrame()) {
+        readFrames.add(frame);
+      }
+      loop.execute(input.isAtEnd() ? this::reclaimSocket : this::deliverReadFrames);
+    }
+
+    @Override
+    protected void requestFlush() {
+      borrower.defer(this::flushOutput);
+    }
+
+    @Override
+    protected void writeSocket(FrameEncoder frames) {
+      sendFrames(frames);
+    }
+
+    @Override
+    protected long getUnwrittenBytes() {
+      return output.getQueuedBytes();
+    }
+
+    @Override
+    protected void restoreSocket() {
+      lease = null;
+    }
+
+    @Override
+    protected void receiveInput() {
+      deliverReadFrames();
+      deliverFrames();
+    }
+
+    private void deliverReadFrames() {
+      while (state == State.OPEN && !readFrames.isEmpty()) {
+        deliverFrame(readFrames.remove());
+      }
     }
   }
 

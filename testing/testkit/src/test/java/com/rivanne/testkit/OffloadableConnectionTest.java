@@ -37,7 +37,6 @@ class OffloadableConnectionTest {
         SERVICE.loopIndex(),
         SERVICE.serviceId(),
         OffloadableConnection.createAcceptor(
-            serverLoop,
             accepted -> {
               connection = accepted;
               return serverEnd;
@@ -130,6 +129,25 @@ class OffloadableConnectionTest {
     simulator.runFor(SECOND.multipliedBy(2));
     assertThat(serverEnd.receivedCount).isOne();
     assertThat(serverEnd.closeReasons).isEmpty();
+  }
+
+  @Test
+  void shouldServeTheSocketUntilItsStalledBorrowerResumes() {
+    offloadSocket();
+    Runnable resumeLoop = server.stallLoop(1);
+
+    serverEnd.sendNumbers(3);
+    dialerEnd.sendNumbers(2);
+    simulator.runFor(Duration.ofMillis(60));
+    assertThat(dialerEnd.receivedCount).isEqualTo(3);
+    assertThat(serverEnd.receivedCount).isEqualTo(2);
+    connection.offloadSocket(server.getEventLoop(1));
+    assertThat(connection.isOffloaded()).isFalse();
+
+    resumeLoop.run();
+    simulator.runFor(SECOND);
+    offloadSocket();
+    assertThat(dialerEnd.receivedCount).isEqualTo(3);
   }
 
   @Test

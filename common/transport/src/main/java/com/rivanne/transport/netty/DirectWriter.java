@@ -36,6 +36,14 @@ final class DirectWriter {
    */
   int writePrefix(Channel channel, SSLEngine engine, byte[] bytes, int offset, int endOffset)
       throws IOException {
+    int nextOffset = encryptPrefix(engine, bytes, offset, endOffset);
+    Socket socket = (Socket) ((UnixChannel) channel).fd();
+    ciphertext.position(socket.send(ciphertext, 0, ciphertext.limit()));
+    return nextOffset;
+  }
+
+  /** As {@link #writePrefix}, but leaves all the ciphertext unwritten. */
+  int encryptPrefix(SSLEngine engine, byte[] bytes, int offset, int endOffset) throws SSLException {
     int nextOffset = offset;
     ciphertext.clear();
     for (int count = 0; count < MAX_RECORDS_PER_WRITE && nextOffset < endOffset; count++) {
@@ -48,8 +56,6 @@ final class DirectWriter {
       nextOffset += result.bytesConsumed();
     }
     ciphertext.flip();
-    Socket socket = (Socket) ((UnixChannel) channel).fd();
-    ciphertext.position(socket.send(ciphertext, 0, ciphertext.limit()));
     return nextOffset;
   }
 

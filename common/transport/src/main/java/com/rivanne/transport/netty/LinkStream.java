@@ -123,7 +123,7 @@ final class LinkStream implements Connection {
   void onData(ByteWriter bytes) {
     if (!closed) {
       loop.beginStep(handler);
-      loop.countReadSocket();
+      loop.countReadSocket(PeerKind.NODE);
       decoder.getBuffer().writeBytes(bytes);
       ungrantedBytes += bytes.getLength();
       deliverFrames();

@@ -10,6 +10,7 @@ import com.rivanne.transport.DeferredTask;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.FrameDecoder;
 import com.rivanne.transport.FrameEncoder;
+import com.rivanne.transport.SocketLease;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,6 +23,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
@@ -33,14 +35,12 @@ import org.slf4j.LoggerFactory;
  * A {@link Connection} over a Netty channel. Frames never enter the pipeline one by one: all frames
  * of an iteration leave as one buffer, and received frames are views of one array.
  */
-final class NettyConnection implements Connection, BufferBudget.Holder {
+final class NettyConnection implements Connection, FlushTarget, BufferBudget.Holder {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
 
   // Writes of this size are few, so they need no turn. On a throttled loop, a turn can take 100 ms
   // to come, in which a busy session's output would fill.
-  private static final int EARLY_FLUSH_BYTES = 16 << 10;
-  private static final int SOCKETS_PER_EXTRA_READ = 2;
-  private static final int MAX_EXTRA_READS = 128;
+  static final int EARLY_FLUSH_BYTES = 16 << 10;
   // Shorter than any client waits for a silent gateway. Busy connections skip the system call.
   private static final long STALE_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -64,6 +64,10 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
   private boolean hasIncompleteFrame;
   private @Nullable SSLEngine tlsEngine;
   private @Nullable PathSampler pathSampler;
+  // Null if only the channel can read the socket.
+  private @Nullable DirectInput directInput;
+  // Set while another loop may use the socket, the TLS engine and pathSampler.
+  private @Nullable SocketLease lease;
   private ConnectionHandler handler = (connection, frame) -> {};
   private State state = State.CONNECTING;
   // Not null while the dialer owns the channel.
@@ -154,6 +158,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
 
   @Override
   public void close() {
+    revokeLease();
     flushFrames();
     closeWithReason(CLOSED_LOCALLY);
   }
@@ -179,6 +184,35 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     new LoopAcceptor((NettyEventLoop) target, acceptor)
         .adoptOpenChannel(channel, peerKind, peerNodeId, ownDecoder.getBuffer().toByteArray());
     return true;
+  }
+
+  @Override
+  public @Nullable SocketLease tryLendSocket(EventLoop borrower) {
+    flushFrames();
+    if (state != State.OPEN
+        || directInput == null
+        || !channel.isActive()
+        || !DirectWriter.canWrite(channel)) {
+      return null;
+    }
+    setReadingEnabled(false);
+    lease =
+        new NettySocketLease(
+            loop, (NettyEventLoop) borrower, this, (UnixChannel) channel, directInput.engine);
+    return lease;
+  }
+
+  /** Ends the lease, whose borrower has left {@code unwrittenCiphertext}. */
+  void resumeSocket(Queue<ByteBuf> unwrittenCiphertext) {
+    lease = null;
+    setReadingEnabled(true);
+    while (!unwrittenCiphertext.isEmpty()) {
+      queueCiphertext(unwrittenCiphertext.remove());
+    }
+  }
+
+  void readSocket() {
+    Objects.requireNonNull(directInput).tryRead();
   }
 
   void setHandler(ConnectionHandler newHandler) {
@@ -212,8 +246,8 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
       pathSampler = PathSampler.create(channel, peerKind, lastReadTimeNs);
       channel.pipeline().addLast(new ChannelEvents());
       if (channel instanceof UnixChannel unixChannel && DirectReader.supportsEngine(tlsEngine)) {
-        loop.getReadInterceptor()
-            .setReader(channel, new DirectInput((Socket) unixChannel.fd(), tlsEngine));
+        directInput = new DirectInput((Socket) unixChannel.fd(), tlsEngine);
+        loop.getReadInterceptor().setReader(channel, directInput);
       }
       setReadingEnabled(readingEnabled);
       scheduleFlush();
@@ -252,7 +286,8 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     }
   }
 
-  void runScheduledFlush() {
+  @Override
+  public void runScheduledFlush() {
     while (!tasksBeforeFlush.isEmpty()) {
       loop.runTaskInStep(tasksBeforeFlush.remove());
     }
@@ -260,14 +295,22 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     flushFrames();
   }
 
-  void samplePath(WriteIntervalController controller, long nowNs) {
+  @Override
+  public void samplePath(WriteIntervalController controller, long nowNs) {
     if (pathSampler != null && state == State.OPEN) {
       pathSampler.sampleIfDue(controller, nowNs);
     }
   }
 
+  private void revokeLease() {
+    if (lease != null) {
+      lease.revoke();
+    }
+  }
+
   private void markClosed(String reason) {
     state = State.CLOSED;
+    revokeLease();
     loop.getClientBuffers().removeHolder(this);
     loop.defer(
         () -> {
@@ -349,13 +392,15 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
       offset = writer.writePrefix(channel, engine, frames, offset, byteCount);
       ByteBuffer ciphertext = writer.getUnwrittenCiphertext();
       if (ciphertext.hasRemaining()) {
-        // A write on the TLS handler's context skips that handler.
-        queueWrite(
-            channel.pipeline().context(SslHandler.class),
-            channel.alloc().ioBuffer(ciphertext.remaining()).writeBytes(ciphertext));
+        queueCiphertext(channel.alloc().ioBuffer(ciphertext.remaining()).writeBytes(ciphertext));
       }
     }
     return offset;
+  }
+
+  private void queueCiphertext(ByteBuf ciphertext) {
+    // A write on the TLS handler's context skips that handler.
+    queueWrite(channel.pipeline().context(SslHandler.class), ciphertext);
   }
 
   private void queueWrite(ChannelOutboundInvoker destination, ByteBuf bytes) {
@@ -384,7 +429,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     }
   }
 
-  private void onChannelFailure(Throwable failure) {
+  void onChannelFailure(Throwable failure) {
     if (failure instanceof Error) {
       loop.reportFailure(failure);
     }
@@ -415,7 +460,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     }
   }
 
-  private void receiveBytes(ByteBuffer received) {
+  void receiveBytes(ByteBuffer received) {
     try {
       loop.beginStep(handler);
       if (peerKind == PeerKind.CLIENT) {
@@ -430,6 +475,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
         LOGGER.warn("Malformed frame from {}", channel.remoteAddress(), exception);
       }
       discardOpenFrame();
+      revokeLease();
       flushFrames();
       closeWithReason("malformed frame: " + exception.getMessage());
     } catch (Throwable failure) {
@@ -448,15 +494,6 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     lastReadTimeNs = nowNs;
   }
 
-  /**
-   * Counts this socket as read, and returns its limit of reads in an iteration. A busy peer gets
-   * more when many sockets lengthen the iterations, or it would starve.
-   */
-  private int countReadSocket() {
-    int extraReadCount = Math.min(loop.countReadSocket() / SOCKETS_PER_EXTRA_READ, MAX_EXTRA_READS);
-    return peerKind.getMaxReadsPerIteration() + extraReadCount;
-  }
-
   private final class DirectInput implements ReadInterceptor.Reader {
     private final Socket socket;
     private final SSLEngine engine;
@@ -472,7 +509,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
         return false;
       }
       DirectReader reader = loop.getDirectReader();
-      int remainingReadCount = countReadSocket();
+      int remainingReadCount = loop.countReadSocket(peerKind);
       try {
         int byteCount;
         do {
@@ -489,6 +526,13 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
       }
     }
 
+    @Override
+    public void beforeChannelAccess() {
+      if (lease != null) {
+        loop.runTask(lease::reclaimSocket);
+      }
+    }
+
     private boolean canRead() {
       return state == State.OPEN && readingEnabled && socket.isOpen();
     }
@@ -498,7 +542,7 @@ final class NettyConnection implements Connection, BufferBudget.Holder {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
-      allocator.maxMessagesPerRead(countReadSocket());
+      allocator.maxMessagesPerRead(loop.countReadSocket(peerKind));
     }
 
     @Override

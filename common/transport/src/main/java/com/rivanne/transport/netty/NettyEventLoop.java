@@ -34,6 +34,8 @@ final class NettyEventLoop implements EventLoop {
   static final int MAX_CLIENT_BUFFER_BYTES = 64 << 20;
   private static final int MIN_LOW_PRIORITY_FLUSHES_PER_MS = 4;
   private static final int MAX_LOW_PRIORITY_DELAY_MS = 50;
+  private static final int SOCKETS_PER_EXTRA_READ = 2;
+  private static final int MAX_EXTRA_READS = 128;
 
   private final BufferBudget clientBuffers = new BufferBudget(MAX_CLIENT_BUFFER_BYTES);
   private final Dialer dialer;
@@ -41,7 +43,7 @@ final class NettyEventLoop implements EventLoop {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Runnable> tasksAfterWrites = new ArrayDeque<>();
-  private final FlushScheduler<NettyConnection> unflushedConnections = new FlushScheduler<>();
+  private final FlushScheduler<FlushTarget> unflushedConnections = new FlushScheduler<>();
   private final PacedQueue<NettyConnection> lowPriorityConnections =
       new PacedQueue<>(
           this,
@@ -204,11 +206,15 @@ final class NettyEventLoop implements EventLoop {
     return clientBuffers;
   }
 
-  /** Counts a socket that was read, and returns how many the previous iteration read. */
-  int countReadSocket() {
+  /**
+   * Counts a socket as read, and returns its limit of reads in an iteration. A busy peer gets more
+   * when many sockets lengthen the iterations, or it would starve.
+   */
+  int countReadSocket(PeerKind peerKind) {
     readSocketCount++;
     pollingPolicy.countRead();
-    return previousReadSocketCount;
+    return peerKind.getMaxReadsPerIteration()
+        + Math.min(previousReadSocketCount / SOCKETS_PER_EXTRA_READ, MAX_EXTRA_READS);
   }
 
   EncoderPool getEncoders() {
@@ -242,7 +248,7 @@ final class NettyEventLoop implements EventLoop {
     return unflushedConnections.isThrottled();
   }
 
-  void requestFlush(NettyConnection connection, PeerKind peerKind, OutputRate outputRate) {
+  void requestFlush(FlushTarget connection, PeerKind peerKind, OutputRate outputRate) {
     requireLoopThread();
     unflushedConnections.addConnection(connection, peerKind, outputRate.getBytesPerNs());
   }
@@ -316,7 +322,7 @@ final class NettyEventLoop implements EventLoop {
     unflushedConnections.setLoadedRoundTripNs(writeIntervalController.getLoadedRoundTripNs());
     unflushedConnections.addTokens(nowNs - lastFlushNs);
     lastFlushNs = nowNs;
-    NettyConnection connection;
+    FlushTarget connection;
     while ((connection = unflushedConnections.pollConnection()) != null) {
       beginStep(connection);
       try {

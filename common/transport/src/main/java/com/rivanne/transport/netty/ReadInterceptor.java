@@ -28,6 +28,9 @@ final class ReadInterceptor {
      * pass the event on to the channel. Must not throw.
      */
     boolean tryRead();
+
+    /** Runs before the channel handles an event or is closed by its loop. Must not throw. */
+    void beforeChannelAccess();
   }
 
   IoHandlerFactory wrapFactory(IoHandlerFactory factory) {
@@ -54,6 +57,7 @@ final class ReadInterceptor {
     public void handle(IoRegistration registration, IoEvent event) {
       boolean isInputOnly = ((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN);
       if (reader == null || !isInputOnly || !reader.tryRead()) {
+        notifyReader();
         channelHandle.handle(registration, event);
       }
     }
@@ -77,7 +81,14 @@ final class ReadInterceptor {
 
     @Override
     public void close() throws Exception {
+      notifyReader();
       channelHandle.close();
+    }
+
+    private void notifyReader() {
+      if (reader != null) {
+        reader.beforeChannelAccess();
+      }
     }
   }
 

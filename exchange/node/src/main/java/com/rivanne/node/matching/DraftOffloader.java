@@ -9,13 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 
 /**
  * Lets the node's other event loops prepare a hot leader's entries, one {@link EntryDraft} at a
- * time. Each draft is offered to all of them, and the first to arrive takes it, so a stalled or
- * busy loop delays nothing. So is the flush of the applied IDs after each draft. Owned by the
- * shard's event loop. See journal/decisions/performance/entry-drafts.md.
+ * time. Each draft is offered to all of them, and the first to arrive takes it. So is the flush of
+ * the applied IDs after each draft. Owned by the shard's event loop. See
+ * journal/decisions/performance/entry-drafts.md.
+ *
+ * <p>After 10 ms this loop takes the draft itself, and drafts no more until another loop has run.
  *
  * <p>A leader drafts for 300 ms after a sample of 30 ms in which it was {@linkplain LeaderLoad
  * hot}. It does so whenever 300 requests are queued, unless the storage is short of space.
@@ -29,6 +30,7 @@ final class DraftOffloader {
   // a multiple of its duration, so that one firm's cold retries delay the others only rarely.
   private static final long MAX_SEARCH_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int PAUSE_PER_SEARCH_WAIT = 4;
+  private static final long OFFER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop loop;
   // The one that took the last draft has the tables in its CPU cache, so it is first.
@@ -51,6 +53,7 @@ final class DraftOffloader {
   // Since when the first draft, or the draining of held streams, has waited.
   private long progressTimeNs;
   private boolean draining;
+  private boolean otherLoopsStalled;
   private boolean stopped;
 
   /** A draft with entries that were not opened. */
@@ -58,12 +61,24 @@ final class DraftOffloader {
     final EntryDraft entries;
     // The sources of its batches.
     final List<GatewayChannel> channels = new ArrayList<>();
+    EventLoop.Timer offerTimer = () -> {};
     boolean prepared;
     int openedBatchCount;
     int unopenedRequestCount;
 
     Draft(EntryDraft entries) {
       this.entries = entries;
+    }
+  }
+
+  /** Work that only the first loop to arrive does. Thread-safe. */
+  private static final class Offer {
+    private final AtomicBoolean taken = new AtomicBoolean();
+
+    void runIfFirst(Runnable task) {
+      if (taken.compareAndSet(false, true)) {
+        task.run();
+      }
     }
   }
 
@@ -203,7 +218,8 @@ final class DraftOffloader {
     if (!hasPreparedDraft()) {
       // No lookup needs the tables until the next draft is back.
       Runnable flush = builder.lendKeyFlush();
-      offerTask(otherLoops.reversed(), _ -> flush.run());
+      var offer = new Offer();
+      otherLoops.reversed().forEach(other -> other.execute(() -> offer.runIfFirst(flush)));
     }
     return true;
   }
@@ -229,41 +245,46 @@ final class DraftOffloader {
     // While admission is paused, the log may have requests that the builder has not seen.
     return !admission.isPaused()
         && builder.enableDrafts()
+        && !otherLoopsStalled
         && nowNs - pauseEndNs >= 0
         && admission.getQueuedRequestCount() >= minDraftRequestCount;
   }
 
   private void offerDraft(Draft draft) {
-    offerTask(
-        otherLoops,
-        other -> {
-          long startNs = other.getTimeNs();
-          draft.entries.prepareEntries();
-          long durationNs = other.getTimeNs() - startNs;
-          loop.execute(() -> onDraftPrepared(draft, other, durationNs));
-        });
-  }
-
-  /** Runs {@code task} on the first of {@code loops} to arrive at it, and passes it that loop. */
-  private static void offerTask(List<EventLoop> loops, Consumer<EventLoop> task) {
-    AtomicBoolean taken = new AtomicBoolean();
-    for (EventLoop other : loops) {
-      other.execute(
-          () -> {
-            if (taken.compareAndSet(false, true)) {
-              task.accept(other);
-            }
-          });
+    var offer = new Offer();
+    draft.offerTimer =
+        loop.schedule(OFFER_TIMEOUT_NS, () -> offer.runIfFirst(() -> reclaimDraft(draft)));
+    for (EventLoop other : otherLoops) {
+      other.execute(() -> offer.runIfFirst(() -> prepareDraft(draft, other)));
     }
   }
 
+  private void reclaimDraft(Draft draft) {
+    if (stopped) {
+      return;
+    }
+    otherLoopsStalled = true;
+    otherLoops.forEach(other -> other.execute(() -> loop.execute(() -> otherLoopsStalled = false)));
+    prepareDraft(draft, loop);
+  }
+
+  /** Runs on {@code preparingLoop}. */
+  private void prepareDraft(Draft draft, EventLoop preparingLoop) {
+    long startNs = preparingLoop.getTimeNs();
+    draft.entries.prepareEntries();
+    long durationNs = preparingLoop.getTimeNs() - startNs;
+    loop.execute(() -> onDraftPrepared(draft, preparingLoop, durationNs));
+  }
+
   private void onDraftPrepared(Draft draft, EventLoop preparingLoop, long durationNs) {
+    draft.offerTimer.cancel();
     if (stopped) {
       return;
     }
     sizeLimit.recordDraft(draft.entries.getByteCount(), durationNs);
-    otherLoops.remove(preparingLoop);
-    otherLoops.addFirst(preparingLoop);
+    if (otherLoops.remove(preparingLoop)) {
+      otherLoops.addFirst(preparingLoop);
+    }
     builder.acquireDraft();
     if (drafts.size() == 1) {
       progressTimeNs = loop.getStepTimeNs();

@@ -71,9 +71,7 @@ public final class MatchingRole implements StateMachineFactory {
     loop.scheduleRepeating(RetryCache.EVICTION_INTERVAL.toNanos(), retryCache::evictOldGeneration);
     loop.scheduleRepeating(SessionPresence.TICK_INTERVAL.toNanos(), shardService::onTick);
     host.listen(
-        loopIndex,
-        ServiceId.SHARD,
-        OffloadableConnection.createAcceptor(loop, shardService::acceptLink));
+        loopIndex, ServiceId.SHARD, OffloadableConnection.createAcceptor(shardService::acceptLink));
   }
 
   public boolean isLedgerUnreachable() {

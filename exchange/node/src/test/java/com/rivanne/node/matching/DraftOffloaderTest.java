@@ -45,6 +45,27 @@ class DraftOffloaderTest extends MatchingRoleFixture {
   }
 
   @Test
+  void shouldAnswerWhileAllOtherLoopsAreStalled() {
+    Runnable resumeLoop = matchingHost.stallLoop(1);
+    var _ = matchingHost.stallLoop(2);
+
+    sendBatch(gateway, 1, 1, 1, createIds(1));
+    assertThat(replica.unappliedEntries).as("entries of the reclaimed draft").hasSize(1);
+    commitEntries();
+    sendBatch(gateway, 1, 2, 1, createIds(BATCH_SIZE + 1));
+    assertThat(replica.unappliedEntries).as("entries without a draft").hasSizeGreaterThan(1);
+    commitEntries();
+    resumeLoop.run();
+    simulator.runFor(Duration.ofMillis(10));
+    sendBatch(gateway, 1, 3, 1, createIds(2 * BATCH_SIZE + 1));
+    assertThat(replica.unappliedEntries).as("entries of the next draft").hasSize(1);
+    commitEntries();
+
+    assertThat(gateway.replies)
+        .containsExactly(createAcceptances(1), createAcceptances(2), createAcceptances(3));
+  }
+
+  @Test
   void shouldNotRepeatRequestsThatAnEarlierTenureLeftInTheLog() {
     selectFirm1();
     sendBatch(gateway, 1, 1, 1, createIds(1));

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SocketOffloaderTest {
   private static final int MIN_RATE = 1000;
@@ -66,9 +65,6 @@ class SocketOffloaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing reclaims a socket from a stalled loop",
-      withExceptions = AssertionError.class)
   void shouldReceiveTheFramesOfOffloadedSocketsWhileAnotherLoopIsStalled() {
     SocketOffloader offloader = startNode(3);
     runTicks(offloader, 1, 2 * MIN_RATE);
@@ -93,7 +89,6 @@ class SocketOffloaderTest {
         0,
         SERVICE.serviceId(),
         OffloadableConnection.createAcceptor(
-            host.getEventLoop(0),
             connection -> {
               connections.add(connection);
               return (_, _) -> frameCount++;
