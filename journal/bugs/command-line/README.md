@@ -19,3 +19,4 @@
 - [`status` did not name a shard whose time stood still](status-of-a-frozen-time.md)
 - [`status` in an outdated directory reported a healthy shard as lost](status-with-an-outdated-directory.md)
 - [The cut last row of a CSV file was executed](truncated-rows.md)
+- [Pages of the manual contradicted each other](contradictions-in-the-manual.md)

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "band",
-    description = "Set a price band. Nothing trades outside it, and resting orders stay.")
+    description =
+        "Set a price band, outside which only an auction trades. A resting order outside it is cancelled once an order reaches it.")
 final class BandCommand extends ControlCommand {
   @Mixin InstrumentSelection selection = new InstrumentSelection();
 

@@ -34,7 +34,8 @@ public final class InstrumentCommand {
 
   @Command(
       name = "halt",
-      description = "Reject new orders and replaces. Resting orders stay, and can be cancelled.")
+      description =
+          "Reject new orders and replaces. Resting orders stay, and can be reduced or cancelled.")
   static final class HaltCommand extends PhaseCommand {
     @Override
     ShardCommand createCommand(List<Integer> instrumentIds) {

@@ -15,7 +15,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code rivanne day prices}. */
-@Command(name = "prices", description = "Print the closing prices of a closed or archived day.")
+@Command(
+    name = "prices",
+    description = "Print the closing prices of a closed day, or with --archive of an archived one.")
 public final class ClosingPricesCommand extends ClusterCommand {
   @Parameters(paramLabel = "DAY", description = "The day, as 'rivanne day' shows it.")
   int day;

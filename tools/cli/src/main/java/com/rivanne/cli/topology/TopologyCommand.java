@@ -18,7 +18,8 @@ abstract class TopologyCommand extends ClusterCommand {
       names = "--timeout",
       paramLabel = "SECONDS",
       converter = SecondsConverter.class,
-      description = "How long to wait; the change continues without this command (default: 3600).")
+      description =
+          "How long to wait; after a timeout, repeat the command to complete the change (default: 3600).")
   Duration timeout = Duration.ofHours(1);
 
   @Override
