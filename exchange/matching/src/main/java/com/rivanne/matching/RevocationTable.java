@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The revoked tokens that a shard's leaders announce to gateways, and the owners whose checkpoints
@@ -29,13 +28,9 @@ public final class RevocationTable {
     }
   }
 
-  void markOwnerActive(String owner) {
-    revokedOwners.remove(owner);
-  }
-
-  /** Removes and returns the owner that was revoked first, or returns null. */
-  @Nullable String pollRevokedOwner() {
-    return revokedOwners.isEmpty() ? null : revokedOwners.removeFirst();
+  /** Returns the live set, oldest first, from which the checkpoint table removes owners. */
+  SequencedSet<String> getRevokedOwners() {
+    return revokedOwners;
   }
 
   /** Returns an encoder of the current state that any thread may run. */

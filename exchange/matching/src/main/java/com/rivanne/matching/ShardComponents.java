@@ -3,6 +3,7 @@ package com.rivanne.matching;
 import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
+import com.rivanne.cluster.shard.CheckpointTable;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.history.ShardHistory;
 import com.rivanne.history.TransactTimes;
@@ -24,7 +25,8 @@ final class ShardComponents {
   final StreamTable streams;
   final StreamAliases aliases = new StreamAliases();
   final RevocationTable revocations = new RevocationTable();
-  final CheckpointTable checkpoints = new CheckpointTable(revocations, this::getRules);
+  final CheckpointTable checkpoints =
+      new CheckpointTable(revocations.getRevokedOwners(), () -> getRules().hasVersion4Rules());
   final ReferenceRejections referenceRejections = new ReferenceRejections();
   final UnconfirmedRequests unconfirmedRequests = new UnconfirmedRequests();
   final UnnumberedRequests unnumberedRequests = new UnnumberedRequests();

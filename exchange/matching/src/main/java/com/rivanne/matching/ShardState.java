@@ -4,6 +4,7 @@ import com.rivanne.cluster.credit.CreditCount;
 import com.rivanne.cluster.day.DaySchedule;
 import com.rivanne.cluster.schedule.VenueState;
 import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.CheckpointTable;
 import com.rivanne.cluster.shard.GracePeriod;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ClusterVersions;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rivanne.cluster.control.ShardCommand.RevokeTokens;
 import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.CheckpointTable;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.ClusterVersions;
@@ -16,7 +17,9 @@ class CheckpointTableTest {
   private int clusterVersion = ClusterVersions.V4;
   private final RevocationTable revocations = new RevocationTable();
   private final CheckpointTable table =
-      new CheckpointTable(revocations, () -> ShardRules.forVersion(clusterVersion));
+      new CheckpointTable(
+          revocations.getRevokedOwners(),
+          () -> ShardRules.forVersion(clusterVersion).hasVersion4Rules());
 
   @Test
   void shouldStoreOnlyAtExpectedVersionOfSameOwner() {
@@ -26,7 +29,9 @@ class CheckpointTableTest {
     ByteWriter snapshot = new ByteWriter();
     table.captureState().accept(snapshot);
     CheckpointTable restored =
-        new CheckpointTable(revocations, () -> ShardRules.forVersion(clusterVersion));
+        new CheckpointTable(
+            revocations.getRevokedOwners(),
+            () -> ShardRules.forVersion(clusterVersion).hasVersion4Rules());
     restored.restoreState(new ByteReader(snapshot.toByteArray()));
 
     assertThat(restored.getCheckpoint(createRequest("a", "session", -1, new byte[0])).version())

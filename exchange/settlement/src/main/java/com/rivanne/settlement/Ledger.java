@@ -11,6 +11,7 @@ import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.recovery.SettlementPosition;
 import com.rivanne.cluster.schedule.ScheduleState;
+import com.rivanne.cluster.shard.CheckpointTable;
 import com.rivanne.codec.BitMixer;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
@@ -18,8 +19,10 @@ import com.rivanne.codec.ClusterVersions;
 import com.rivanne.codec.FormatVersions;
 import com.rivanne.codec.ListCodec;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +36,14 @@ import org.jspecify.annotations.Nullable;
  * range, or whose rows differ from the shards' digests.
  */
 public final class Ledger {
-  private static final int SNAPSHOT_VERSION = 6;
+  private static final int SNAPSHOT_VERSION = 7;
 
   private final Consumer<SettledEpoch> epochConsumer;
   private final NavigableMap<Integer, FillTotals> totalsByShard = new TreeMap<>();
   private final LedgerCalendar calendar = new LedgerCalendar();
   private final CredentialTable credentials = new CredentialTable();
+  private final SequencedSet<String> revokedOwners = new LinkedHashSet<>();
+  private final CheckpointTable checkpoints = new CheckpointTable(revokedOwners, () -> true);
   private int clusterVersion = ClusterVersions.V1;
   // Covers the state after each entry since the start of cluster version 2.
   private long digest;
@@ -87,6 +92,11 @@ public final class Ledger {
   /** Returns the live table, which the caller must not change. */
   public CredentialTable getCredentials() {
     return credentials;
+  }
+
+  /** Returns the live table, which the caller must not change. */
+  public CheckpointTable getCheckpoints() {
+    return checkpoints;
   }
 
   public ClientAccess getAccess() {
@@ -181,7 +191,7 @@ public final class Ledger {
       case LedgerEntry.Close close ->
           closeEpoch(getStagedEpoch(term, close.epoch()).checkChunks(), close);
       case LedgerEntry.ChangeCredentials change -> {
-        change.changes().forEach(credentials::applyChange);
+        change.changes().forEach(this::applyCredentialChange);
         yield null;
       }
       case LedgerEntry.RaiseVersion raise -> {
@@ -195,6 +205,9 @@ public final class Ledger {
       case LedgerEntry.Rebuild rebuild -> {
         rebuildEpoch = rebuild.lastEpoch();
         minReadableEpoch = Math.max(minReadableEpoch, rebuild.maxSettledEpoch());
+        // Their last swaps may be lost, and an unused name is no vote; see CheckpointCopy.
+        checkpoints.clearEntries();
+        revokedOwners.clear();
         staged = new StagedEpoch(0, 0);
         yield null;
       }
@@ -206,11 +219,25 @@ public final class Ledger {
         tradingSchedule = tradingSchedule.applyStep(revision, previousStepNumber, next);
         yield null;
       }
+      case LedgerEntry.SwapCheckpoint swap -> {
+        checkpoints.applySwap(swap.request());
+        yield null;
+      }
       case LedgerEntry.ChangeDay change -> {
         calendar.applyCommand(change.command(), settledEpoch);
         yield null;
       }
     };
+  }
+
+  private void applyCredentialChange(CredentialChange change) {
+    if (change.revokes() && credentials.isApplicable(change)) {
+      String owner = credentials.getCheckpointOwner(change.credential());
+      if (checkpoints.hasEntries(owner)) {
+        revokedOwners.add(owner);
+      }
+    }
+    credentials.applyChange(change);
   }
 
   /** Copies the state, and returns a function that encodes the copy on any thread. */
@@ -236,10 +263,14 @@ public final class Ledger {
     header.writeVarLong(staged.getEpoch());
     List<byte[]> stagedChunks = staged.getChunks();
     List<CredentialChange> credentialChanges = credentials.getChangesFrom(0);
+    List<String> capturedOwners = List.copyOf(revokedOwners);
+    Consumer<ByteWriter> capturedCheckpoints = checkpoints.captureState();
     return writer -> {
       writer.writeBytes(header);
       ListCodec.writeList(writer, credentialChanges, CredentialChange::writeTo);
       ListCodec.writeList(writer, stagedChunks, (rows, target) -> target.writeByteArray(rows));
+      ListCodec.writeList(writer, capturedOwners, (owner, target) -> target.writeString(owner));
+      capturedCheckpoints.accept(writer);
     };
   }
 
@@ -269,6 +300,10 @@ public final class Ledger {
     ledger.staged = new StagedEpoch(reader.readVarLong(), reader.readVarLong());
     ListCodec.readList(reader, CredentialChange::readFrom).forEach(ledger.credentials::applyChange);
     ListCodec.readList(reader, ByteReader::readByteArray).forEach(ledger.staged::addChunk);
+    if (snapshotVersion >= 7) {
+      ledger.revokedOwners.addAll(ListCodec.readList(reader, ByteReader::readString));
+      ledger.checkpoints.restoreState(reader);
+    }
     return ledger;
   }
 

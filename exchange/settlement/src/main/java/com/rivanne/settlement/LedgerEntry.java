@@ -6,6 +6,7 @@ import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.schedule.ScheduleChange;
 import com.rivanne.cluster.schedule.ScheduleProgress;
+import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
@@ -48,6 +49,7 @@ public sealed interface LedgerEntry {
       case ChangeSchedule.TYPE ->
           new ChangeSchedule(ScheduleChange.readFrom(reader), reader.readVarLong());
       case TakeScheduleStep.TYPE -> TakeScheduleStep.readFields(reader);
+      case SwapCheckpoint.TYPE -> new SwapCheckpoint(CheckpointRequest.readFrom(reader));
       default -> throw new MalformedDataException("unknown ledger entry type " + type);
     };
   }
@@ -161,6 +163,17 @@ public sealed interface LedgerEntry {
       writer.writeByte(TYPE);
       change.writeTo(writer);
       writer.writeVarLong(timeMs);
+    }
+  }
+
+  /** A swap of a checkpoint in the ledger, from cluster version 6 on. */
+  record SwapCheckpoint(CheckpointRequest request) implements LedgerEntry {
+    private static final int TYPE = 10;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      request.writeTo(writer);
     }
   }
 

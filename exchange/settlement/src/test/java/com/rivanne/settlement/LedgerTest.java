@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.EpochHash;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.ledger.NetsWriter;
+import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.wire.SwapCheckpoint;
 import com.rivanne.settlement.LedgerEntry.Chunk;
 import com.rivanne.settlement.LedgerEntry.Close;
 import java.util.ArrayList;
@@ -36,6 +38,20 @@ class LedgerTest {
     assertThat(ledger.getSettledEpoch()).isEqualTo(100);
     assertThat(ledger.getHash()).isEqualTo(EpochHash.INITIAL);
     assertThat(settledEpochs).isEmpty();
+  }
+
+  @Test
+  void shouldKeepCheckpointsInSnapshotButNotAcrossRecovery() {
+    var request = new CheckpointRequest(0, 1, "desk", new SwapCheckpoint("a", 0, new byte[] {7}));
+    ledger.applyEntry(1, new LedgerEntry.SwapCheckpoint(request));
+    ByteWriter snapshot = new ByteWriter();
+    ledger.captureSnapshot().accept(snapshot);
+
+    Ledger restored = Ledger.readFrom(new ByteReader(snapshot.toByteArray()), _ -> {});
+    assertThat(restored.getCheckpoints().getCheckpoint(request).value()).containsExactly(7);
+
+    restored.applyEntry(2, new LedgerEntry.Rebuild(0, 0));
+    assertThat(restored.getCheckpoints().getCheckpoint(request).version()).isZero();
   }
 
   @Test

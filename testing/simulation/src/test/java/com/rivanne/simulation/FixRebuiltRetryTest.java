@@ -81,15 +81,21 @@ class FixRebuiltRetryTest extends FixScenario {
     runFor(1);
     disconnectBuyer();
     closeFirstDay(false);
+    // The first retry must precede the Heartbeat that confirms the replayed reports.
+    buyer.testRequestDelay = Duration.ofSeconds(4);
     logOnWithReset();
     cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::killProcess);
     runFor(3);
     buyer.sendMessage(ORDER);
     waitUntil(() -> countAnswers(58, "unavailable: no_leader") > 0);
     cluster.getNodes(Role.MATCHING).forEach(SimulatedNode::restartProcess);
-    runFor(10);
+    runFor(20);
+    buyer.received.clear();
 
-    assertAnswers(buyer, ORDER, "58=" + UNKNOWN);
+    buyer.sendMessage(ORDER);
+    runFor(7);
+
+    assertMessages(buyer.received, "58=" + UNKNOWN);
   }
 
   @ParameterizedTest

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logons and requests while one of two shards has no leader. */
@@ -38,25 +39,57 @@ class FixShardOutageTest extends FixScenario {
   }
 
   @Test
-  void shouldLogOnOnlyOnceShardThatStoresSessionHasLeader() {
-    disconnectBuyer();
+  void shouldLogOnFirstTimeOnlyOnceHomeShardHasLeader() {
     stopShard(STATE_SHARD);
 
-    buyer.setConnecting(true);
+    var engine = createInitiator("OTHER", "RIVANNE", Map.of(7001, "1"));
 
     runFor(4);
-    assertThat(buyer.session.isLoggedOn()).isFalse();
-    cluster.getNodes().stream()
-        .filter(node -> !node.isRunning())
-        .forEach(SimulatedNode::restartProcess);
-    waitUntil(buyer.session::isLoggedOn);
-    assertTradesOn(1 - STATE_SHARD, buyer);
+    assertThat(engine.session.isLoggedOn()).isFalse();
+    restartNodes();
+    waitUntil(engine.session::isLoggedOn);
+    assertTradesOn(1 - STATE_SHARD, engine);
   }
 
   @Test
   @ExpectedToFail(
-      value = "Only one shard stores a credential's sessions",
+      value = "Only the home shard knows whether an earlier release has stored the session",
       withExceptions = AssertionError.class)
+  void shouldLogOnFirstTimeWithoutHomeShard() {
+    stopShard(STATE_SHARD);
+
+    var engine = createInitiator("OTHER", "RIVANNE", Map.of(7001, "1"));
+
+    runFor(4);
+    assertThat(engine.session.isLoggedOn()).as("logged on").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldGetEachFillOnceAcrossLogonsInOutagesOfEitherShard(int firstShard) {
+    for (int stoppedShard : List.of(firstShard, 1 - firstShard)) {
+      String terms = "|40=2|44=10|55=SIM" + (1 - stoppedShard);
+      String order = "35=D|54=1|38=10|11=b" + stoppedShard + terms;
+      stopShard(stoppedShard);
+      assertAnswers(buyer, order, "150=0");
+      disconnectBuyer();
+      assertAnswers(seller, "35=D|54=2|38=4|11=s" + stoppedShard + terms, "150=0", "150=F");
+
+      expectMessages(buyer, () -> buyer.setConnecting(true), "150=F|32=4");
+
+      assertAnswers(
+          buyer,
+          "35=F|54=1|11=c%1$d|41=b%1$d|55=SIM%2$d".formatted(stoppedShard, 1 - stoppedShard),
+          "150=4|14=4");
+      restartNodes();
+      runFor(10);
+    }
+
+    assertThat(buyer.logoutTexts).isEmpty();
+    assertThat(buyer.logonSequences).hasSize(3).isSorted();
+  }
+
+  @Test
   void shouldLogOnWithoutShardThatStoresSession() {
     disconnectBuyer();
     stopShard(STATE_SHARD);
@@ -128,9 +161,7 @@ class FixShardOutageTest extends FixScenario {
     assertMessages(
         second.exchangeMessage("35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + STATE_SHARD), "150=0");
     second.disconnect();
-    cluster.getNodes().stream()
-        .filter(node -> !node.isRunning())
-        .forEach(SimulatedNode::restartProcess);
+    restartNodes();
     runFor(5);
     if (reconnectsFirst) {
       assertMessages(second.logOn(gateways.getLast()), "35=A");
@@ -239,6 +270,12 @@ class FixShardOutageTest extends FixScenario {
   private void assertTradesOn(int shard, SimulatedInitiator initiator) {
     runFor(2);
     assertAnswers(initiator, "35=D|11=a|54=1|40=2|44=10|38=10|55=SIM" + shard, "150=0");
+  }
+
+  private void restartNodes() {
+    cluster.getNodes().stream()
+        .filter(node -> !node.isRunning())
+        .forEach(SimulatedNode::restartProcess);
   }
 
   private void stopShard(int shard) {

@@ -1,6 +1,8 @@
 package com.rivanne.cluster.ledger;
 
 import com.rivanne.cluster.ServiceId;
+import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.FormatVersions;
@@ -23,6 +25,8 @@ public sealed interface LedgerMessage
         ScheduleResponse,
         CreditRequest,
         CreditResponse,
+        SwapRequest,
+        SwapResponse,
         EpochsArchived {
   int VERSION = 1;
 
@@ -58,6 +62,8 @@ public sealed interface LedgerMessage
       case CreditRequest.TYPE -> CreditRequest.readFields(frame);
       case CreditResponse.TYPE -> CreditResponse.readFields(frame);
       case EpochsArchived.TYPE -> EpochsArchived.readFields(frame);
+      case SwapRequest.TYPE -> new SwapRequest(CheckpointRequest.readFrom(frame));
+      case SwapResponse.TYPE -> new SwapResponse(CheckpointResponse.readFrom(frame));
       default -> throw new MalformedDataException("unknown ledger message type " + type);
     };
   }

@@ -8,7 +8,7 @@ import com.rivanne.transport.Connection;
 
 /**
  * Asks the leader of {@code shard} to apply a swap of the credential whose checkpoint owner is
- * {@code owner}.
+ * {@code owner}. The ledger ignores {@code shard}.
  */
 public record CheckpointRequest(int shard, long swapId, String owner, SwapCheckpoint swap) {
   public static CheckpointRequest readFrom(ByteReader reader) {

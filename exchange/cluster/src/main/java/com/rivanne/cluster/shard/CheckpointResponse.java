@@ -14,13 +14,16 @@ public record CheckpointResponse(long swapId, Checkpoint checkpoint) {
             frame.readString(), frame.readVarLong(), frame.readBoolean(), frame.readByteArray()));
   }
 
-  public void send(Connection connection) {
-    ByteWriter frame = ShardMessageType.CHECKPOINT_RESPONSE.beginFrame(connection);
+  public void writeTo(ByteWriter frame) {
     frame.writeVarLong(swapId);
     frame.writeString(checkpoint.name());
     frame.writeVarLong(checkpoint.version());
     frame.writeBoolean(checkpoint.limitReached());
     frame.writeByteArray(checkpoint.value());
+  }
+
+  public void send(Connection connection) {
+    writeTo(ShardMessageType.CHECKPOINT_RESPONSE.beginFrame(connection));
     connection.endFrame();
   }
 }

@@ -5,24 +5,21 @@ import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.protocol.wire.Checkpoint;
-import com.rivanne.protocol.wire.SwapCheckpoint;
 import com.rivanne.transport.EventLoop;
-import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a {@link SessionState} in a checkpoint of the cluster. Each save is a compare-and-set, so
- * the connection that logged on last owns the session, and an earlier one fails its next save. One
- * operation is in flight at a time, and is repeated until it is answered. Owned by the event loop.
+ * Keeps a {@link SessionState} in a {@link ReplicatedCheckpoint}. The connection that logged on
+ * last owns the session, and an earlier one fails its next save. One operation is in flight at a
+ * time. Owned by the event loop.
  *
  * <pre>
- * value = nonce:i64 [0 logonTimeMs:i64 streamFence] sessionState
+ * payload = [0 logonTimeMs:i64 streamFence] sessionState
  * </pre>
  */
 public final class StateStore {
-  private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
-  // No format version of a SessionState, which follows the nonce in a value of release 0.4.0.
+  // No format version of a SessionState, with which a payload of release 0.4.0 starts.
   private static final int FENCE_MARKER = 0;
 
   public interface Listener {
@@ -36,15 +33,12 @@ public final class StateStore {
     void onStoreFailure(String cause);
   }
 
-  private final EventLoop loop;
   private final String name;
   private final long logonTimeMs;
   private final StreamFence fence;
   private final Listener listener;
+  private final ReplicatedCheckpoint checkpoint;
   private ClientSession client;
-  private long version = SwapCheckpoint.READ_ONLY;
-  private @Nullable SwapCheckpoint operation;
-  private long sentAtNs;
   private long previousLogonTimeMs;
   private @Nullable SessionState savingState;
   private @Nullable SessionState queuedState;
@@ -55,20 +49,20 @@ public final class StateStore {
       SessionOptions options,
       StreamFence fence,
       Listener listener) {
-    this.loop = loop;
     this.client = client;
     name = options.name();
     logonTimeMs = options.sendingTimeMs();
     this.fence = fence;
     this.listener = listener;
+    checkpoint =
+        new ReplicatedCheckpoint(
+            loop, name, swap -> this.client.swapCheckpoint(swap), new CheckpointEvents());
   }
 
   /** Continues on {@code newClient}, which repeats the operation in flight. */
   public void setClient(ClientSession newClient) {
     client = newClient;
-    if (operation != null) {
-      sendOperation(operation);
-    }
+    checkpoint.repeatSwaps();
   }
 
   /** Returns the SendingTime of the Logon that saved the loaded state, or 0 if that is unknown. */
@@ -77,94 +71,99 @@ public final class StateStore {
   }
 
   public boolean isIdle() {
-    return operation == null;
+    return checkpoint.isIdle();
   }
 
   public void loadState() {
-    sendOperation(new SwapCheckpoint(name, SwapCheckpoint.READ_ONLY, new byte[0]));
+    checkpoint.readPayload(getShardCount());
   }
 
   public void saveState(SessionState state) {
-    if (operation != null) {
+    if (!isIdle()) {
       queuedState = state;
       return;
     }
-    ByteWriter value = new ByteWriter();
-    // A nonce, by which the answer to a repeated operation shows whether the first one succeeded.
-    value.writeLong(loop.getRandom().nextLong());
-    value.writeByte(FENCE_MARKER);
-    value.writeLong(logonTimeMs);
-    fence.writeTo(value);
-    state.writeTo(value);
+    ByteWriter payload = new ByteWriter();
+    payload.writeByte(FENCE_MARKER);
+    payload.writeLong(logonTimeMs);
+    fence.writeTo(payload);
+    state.writeTo(payload);
     SessionState shorterState =
-        value.getLength() > SwapCheckpoint.MAX_VALUE_BYTES ? state.shrinkState() : null;
+        payload.getLength() > CopyRecord.MAX_PAYLOAD_BYTES ? state.shrinkState() : null;
     if (shorterState != null) {
       saveState(shorterState);
     } else {
       savingState = state;
       queuedState = null;
-      sendOperation(new SwapCheckpoint(name, version, value.toByteArray()));
+      checkpoint.writePayload(payload.toByteArray());
     }
   }
 
   public void onTick() {
-    if (operation != null && loop.getTimeNs() - sentAtNs >= RETRY_INTERVAL_NS) {
-      sendOperation(operation);
-    }
+    checkpoint.onTick();
   }
 
   public void onCheckpoint(Checkpoint current) {
-    SwapCheckpoint answered = operation;
-    if (answered == null || (current.version() <= version && !current.limitReached())) {
-      return;
+    checkpoint.onCheckpoint(current);
+  }
+
+  private int getShardCount() {
+    return client.getLogon().referenceData().getShardCount();
+  }
+
+  private SessionState decodePayload(byte[] payload) {
+    if (payload.length == 0) {
+      return SessionState.INITIAL;
     }
-    SessionState state = savingState;
-    operation = null;
-    savingState = null;
-    if (current.limitReached()) {
-      listener.onStoreFailure(
-          "too many sessions are stored; log on with a SenderCompID that was used before");
-    } else if (state == null) {
-      version = current.version();
-      decodeValue(current.value());
-    } else if (Arrays.equals(current.value(), answered.value())) {
-      version = current.version();
+    ByteReader reader = new ByteReader(payload);
+    if (reader.readByte() == FENCE_MARKER) {
+      previousLogonTimeMs = reader.readLong();
+      fence.readFrom(reader);
+    } else {
+      reader.setPosition(0);
+    }
+    SessionState state = SessionState.readFrom(reader);
+    state.validateFields(getShardCount());
+    return state;
+  }
+
+  private final class CheckpointEvents implements ReplicatedCheckpoint.Listener {
+    @Override
+    public void onRead(byte[] payload) {
+      SessionState state;
+      try {
+        state = decodePayload(payload);
+      } catch (MalformedDataException e) {
+        onMalformedValue(e);
+        return;
+      }
+      listener.onLoad(state);
+    }
+
+    @Override
+    public void onWrite() {
+      SessionState state = Objects.requireNonNull(savingState);
       if (queuedState != null) {
         saveState(queuedState);
       }
       listener.onSave(state);
-    } else {
-      // The version stays stale, so that every later save fails too.
+    }
+
+    @Override
+    public void onConflict() {
       listener.onConflict();
     }
-  }
 
-  private void decodeValue(byte[] value) {
-    SessionState state = SessionState.INITIAL;
-    try {
-      if (value.length > 0) {
-        ByteReader reader = new ByteReader(value);
-        reader.skipBytes(Long.BYTES);
-        if (reader.readByte() == FENCE_MARKER) {
-          previousLogonTimeMs = reader.readLong();
-          fence.readFrom(reader);
-        } else {
-          reader.setPosition(Long.BYTES);
-        }
-        state = SessionState.readFrom(reader);
-        state.validateFields(client.getLogon().referenceData().getShardCount());
-      }
-    } catch (MalformedDataException e) {
+    @Override
+    public void onLimit() {
       listener.onStoreFailure(
-          "checkpoint '" + name + "' is not that of a FIX session: " + e.getMessage());
-      return;
+          "too many sessions are stored; log on with a SenderCompID that was used before");
     }
-    listener.onLoad(state);
-  }
 
-  private void sendOperation(SwapCheckpoint swap) {
-    operation = swap;
-    sentAtNs = loop.getTimeNs();
-    client.swapCheckpoint(swap);
+    @Override
+    public void onMalformedValue(MalformedDataException cause) {
+      listener.onStoreFailure(
+          "checkpoint '" + name + "' is not that of a FIX session: " + cause.getMessage());
+    }
   }
 }

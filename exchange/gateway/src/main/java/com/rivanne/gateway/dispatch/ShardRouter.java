@@ -102,7 +102,7 @@ public final class ShardRouter implements MatchingLink.Listener {
     requestQueues = Arrays.stream(shards).map(Shard::requests).toArray(RequestQueue[]::new);
     updateLinks();
     queries = new QueryRouter(context, Arrays.stream(shards).map(Shard::leader).toList());
-    checkpoints = new CheckpointRouter(loop, Arrays.stream(shards).map(Shard::leader).toList());
+    checkpoints = new CheckpointRouter(context, Arrays.stream(shards).map(Shard::leader).toList());
     subscriptions =
         new SubscriptionManager(
             context,

@@ -3,10 +3,12 @@ package com.rivanne.gateway.request;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.gateway.context.LoopContext;
+import com.rivanne.gateway.ledger.LedgerSwapLinks;
 import com.rivanne.gateway.limits.SharedPool;
 import com.rivanne.gateway.link.LeaderTracker;
 import com.rivanne.gateway.session.CredentialUsage;
 import com.rivanne.gateway.session.Session;
+import com.rivanne.protocol.wire.CheckpointCopy;
 import com.rivanne.protocol.wire.SwapCheckpoint;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
@@ -16,11 +18,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Forwards checkpoint swaps to the shard that stores a credential's checkpoints. Swaps beyond a
- * credential's window or byte rate wait here. It never retries, because the client repeats an
- * unanswered swap. Loop-owned.
+ * Forwards checkpoint swaps to the group that stores their {@link CheckpointCopy}. Swaps beyond a
+ * credential's window or byte rate for that group wait here. It never retries, because the client
+ * repeats an unanswered swap. Loop-owned.
  */
 public final class CheckpointRouter {
   // A swap is a log entry of its own.
@@ -29,14 +33,17 @@ public final class CheckpointRouter {
   private static final int MAX_FORWARDED_SWAPS_PER_CREDENTIAL = 32;
   private static final int MAX_WAITING_BYTES = 64 << 20;
   private static final int BYTES_PER_SECOND = 8 << 20;
+  // All settlement shares the ledger's log.
+  private static final int LEDGER_BYTES_PER_SECOND = 1 << 20;
   private static final long BURST_NS = 2 * LoopContext.TICK_NS;
   private static final int WINDOW_TIMEOUT_TICKS = 10;
   private static final int WAIT_TIMEOUT_TICKS = 50;
 
   private final EventLoop loop;
   private final List<LeaderTracker> leaders;
+  private final LedgerSwapLinks ledger;
   private final SharedPool<CredentialUsage> waitingBytes = new SharedPool<>(MAX_WAITING_BYTES);
-  private final Map<CredentialUsage, SwapQueue> queues = new LinkedHashMap<>();
+  private final Map<QueueKey, SwapQueue> queues = new LinkedHashMap<>();
   // The high half of a swap's ID is that of its session, so that a late answer is delivered too.
   private final Map<Integer, Session> sessionsById = new HashMap<>();
   private final Map<Session, Integer> idsBySession = new HashMap<>();
@@ -44,14 +51,17 @@ public final class CheckpointRouter {
   private int lastSwapNumber;
   private long tick;
 
+  private record QueueKey(CredentialUsage usage, CheckpointCopy copy) {}
+
   private record WaitingSwap(int sessionId, SwapCheckpoint swap, long arrivalTick) {
     int getByteCount() {
       return OVERHEAD_BYTES_PER_SWAP + swap.value().length;
     }
   }
 
-  public CheckpointRouter(EventLoop loop, List<LeaderTracker> leaders) {
-    this.loop = loop;
+  public CheckpointRouter(LoopContext context, List<LeaderTracker> leaders) {
+    loop = context.loop();
+    ledger = new LedgerSwapLinks(context, this::onResponse);
     this.leaders = leaders;
   }
 
@@ -61,9 +71,10 @@ public final class CheckpointRouter {
     sessionsById.put(sessionId, session);
     var waiting = new WaitingSwap(sessionId, swap, tick);
     if (waitingBytes.tryAcquire(session.getUsage(), waiting.getByteCount())) {
-      int shard = Math.floorMod(credentialName.hashCode(), leaders.size());
       SwapQueue queue =
-          queues.computeIfAbsent(session.getUsage(), usage -> new SwapQueue(usage, shard));
+          queues.computeIfAbsent(
+              new QueueKey(session.getUsage(), CheckpointCopy.forName(swap.name())),
+              key -> new SwapQueue(key, key.copy().selectShard(credentialName, leaders.size())));
       queue.waitingSwaps.addLast(waiting);
       queue.forwardSwaps();
     }
@@ -75,7 +86,9 @@ public final class CheckpointRouter {
       return;
     }
     session.sendCheckpoint(response.checkpoint());
-    SwapQueue queue = queues.get(session.getUsage());
+    SwapQueue queue =
+        queues.get(
+            new QueueKey(session.getUsage(), CheckpointCopy.forName(response.checkpoint().name())));
     if (queue != null) {
       queue.sendTicksBySwapId.remove(response.swapId());
       queue.byteLimiter.acquireUnits(response.checkpoint().value().length, loop.getTimeNs());
@@ -85,6 +98,7 @@ public final class CheckpointRouter {
 
   public void onTick() {
     tick++;
+    ledger.onTick();
     for (SwapQueue queue : queues.values()) {
       queue.sendTicksBySwapId.values().removeIf(sendTick -> tick - sendTick > WINDOW_TIMEOUT_TICKS);
       queue.forwardSwaps();
@@ -96,18 +110,22 @@ public final class CheckpointRouter {
     sessionsById.remove(idsBySession.remove(session));
   }
 
-  /** The unanswered swaps of one credential. */
+  /** The unanswered swaps of one credential for one group. */
   private final class SwapQueue {
     private final CredentialUsage usage;
     private final int shard;
+    private final boolean isLedger;
     private final ArrayDeque<WaitingSwap> waitingSwaps = new ArrayDeque<>();
     private final Map<Long, Long> sendTicksBySwapId = new HashMap<>();
-    private final RateLimiter byteLimiter =
-        new RateLimiter(BYTES_PER_SECOND, BURST_NS, loop.getTimeNs());
+    private final RateLimiter byteLimiter;
 
-    SwapQueue(CredentialUsage usage, int shard) {
-      this.usage = usage;
+    SwapQueue(QueueKey key, int shard) {
+      usage = key.usage();
       this.shard = shard;
+      isLedger = key.copy() == CheckpointCopy.LEDGER;
+      byteLimiter =
+          new RateLimiter(
+              isLedger ? LEDGER_BYTES_PER_SECOND : BYTES_PER_SECOND, BURST_NS, loop.getTimeNs());
     }
 
     boolean isIdle() {
@@ -117,27 +135,36 @@ public final class CheckpointRouter {
     }
 
     void forwardSwaps() {
-      Connection connection = usage.isRevoked() ? null : leaders.get(shard).getConnection();
+      Consumer<CheckpointRequest> sender = usage.isRevoked() ? null : findSender();
       while (!waitingSwaps.isEmpty()) {
         WaitingSwap waiting = waitingSwaps.getFirst();
-        if (connection != null && tick - waiting.arrivalTick() <= WAIT_TIMEOUT_TICKS) {
+        if (sender != null && tick - waiting.arrivalTick() <= WAIT_TIMEOUT_TICKS) {
           if (sendTicksBySwapId.size() >= MAX_FORWARDED_SWAPS_PER_CREDENTIAL
-              || byteLimiter.getDelayNs(loop.getTimeNs()) > 0) {
+              || byteLimiter.getDelayNs(loop.getTimeNs()) > 0
+              || (isLedger && !ledger.tryConnect())) {
             return;
           }
-          sendSwap(connection, waiting);
+          sendSwap(sender, waiting);
         }
         waitingBytes.addAmount(usage, -waitingSwaps.removeFirst().getByteCount());
       }
     }
 
-    private void sendSwap(Connection connection, WaitingSwap waiting) {
+    private @Nullable Consumer<CheckpointRequest> findSender() {
+      if (isLedger) {
+        return ledger::sendRequest;
+      }
+      Connection connection = leaders.get(shard).getConnection();
+      return connection == null ? null : request -> request.send(connection);
+    }
+
+    private void sendSwap(Consumer<CheckpointRequest> sender, WaitingSwap waiting) {
       long swapId =
           ((long) waiting.sessionId() << Integer.SIZE) | Integer.toUnsignedLong(++lastSwapNumber);
       sendTicksBySwapId.put(swapId, tick);
       byteLimiter.acquireUnits(waiting.getByteCount(), loop.getTimeNs());
-      new CheckpointRequest(shard, swapId, usage.getCheckpointOwner(), waiting.swap())
-          .send(connection);
+      sender.accept(
+          new CheckpointRequest(shard, swapId, usage.getCheckpointOwner(), waiting.swap()));
     }
   }
 }

@@ -2,6 +2,7 @@ package com.rivanne.node.ledger;
 
 import com.rivanne.cluster.credit.ExposureReport;
 import com.rivanne.codec.MalformedDataException;
+import com.rivanne.node.checkpoint.CheckpointProposer;
 import com.rivanne.node.sealing.SettlementMessage.Cut;
 import com.rivanne.replication.Replica;
 import com.rivanne.settlement.DivergenceException;
@@ -34,6 +35,7 @@ final class LedgerLeader implements SettlementLink.Listener {
   private final DeltaCollector collector;
   private final ScheduleRunner scheduleRunner;
   private final CreditCollector credit;
+  private final CheckpointProposer checkpoints;
   private final DeferredTask advanceTask;
   private final Runnable resumeApply;
   private long cutEpoch;
@@ -59,6 +61,12 @@ final class LedgerLeader implements SettlementLink.Listener {
     collector = new DeltaCollector(context, ledger, proposer, this::onBuildProgress);
     scheduleRunner = new ScheduleRunner(context, replica, ledger, isRecovering);
     this.credit = credit;
+    checkpoints =
+        new CheckpointProposer(
+            loop,
+            replica,
+            ledger.getCheckpoints(),
+            request -> new LedgerEntry.SwapCheckpoint(request).toPayload());
     advanceTask = new DeferredTask(loop, this::advanceSettlement);
     cutEpoch = ledger.getSettledEpoch();
   }
@@ -69,6 +77,10 @@ final class LedgerLeader implements SettlementLink.Listener {
 
   ScheduleRunner getScheduleRunner() {
     return scheduleRunner;
+  }
+
+  CheckpointProposer getCheckpoints() {
+    return checkpoints;
   }
 
   void startLeading() {
@@ -103,6 +115,7 @@ final class LedgerLeader implements SettlementLink.Listener {
   void onEntryApplied(long index) {
     proposer.releaseProposals(index);
     scheduleRunner.onEntryApplied(index);
+    checkpoints.answerSwaps(index);
     advanceTask.requestRun();
   }
 

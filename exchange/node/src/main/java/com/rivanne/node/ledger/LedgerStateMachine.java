@@ -13,8 +13,11 @@ import com.rivanne.cluster.ledger.SettledEpochResponse;
 import com.rivanne.cluster.recovery.RecoveryTarget;
 import com.rivanne.cluster.schedule.ScheduleChange;
 import com.rivanne.cluster.schedule.UpcomingSteps;
+import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ClusterVersions;
+import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.replication.CapturedSnapshot;
 import com.rivanne.replication.Replica;
 import com.rivanne.replication.StateMachine;
@@ -170,6 +173,13 @@ final class LedgerStateMachine implements StateMachine {
       callback.accept(CreditResponse.createRefusal(request, "not the leader"));
     } else {
       credit.readExposures(request, callback);
+    }
+  }
+
+  /** Answers only if this replica leads and commits the swap. */
+  void proposeSwap(CheckpointRequest request, Consumer<Checkpoint> callback) {
+    if (leader != null && ledger.getClusterVersion() >= ClusterVersions.V6) {
+      leader.getCheckpoints().proposeSwap(request, callback);
     }
   }
 

@@ -10,6 +10,9 @@ import com.rivanne.cluster.ledger.LedgerMessage;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.cluster.ledger.ScheduleRequest;
 import com.rivanne.cluster.ledger.SettledEpochRequest;
+import com.rivanne.cluster.ledger.SwapRequest;
+import com.rivanne.cluster.ledger.SwapResponse;
+import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.MalformedDataException;
 import com.rivanne.replicationapi.OperatorAccess;
@@ -142,6 +145,12 @@ final class NetsService implements Acceptor {
           pendingConfirmationCount++;
           stateMachine.readCredit(request, this::onReadConfirmed);
         }
+        case SwapRequest(var request) ->
+            stateMachine.proposeSwap(
+                request,
+                stored ->
+                    new SwapResponse(new CheckpointResponse(request.swapId(), stored))
+                        .send(connection));
         case BalancesRequest request -> {
           if (readingBalances) {
             throw new MalformedDataException(request + " must wait for the previous response");

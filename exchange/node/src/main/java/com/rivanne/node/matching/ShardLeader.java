@@ -7,6 +7,7 @@ import com.rivanne.matching.ResultListener;
 import com.rivanne.matching.ShardConfig;
 import com.rivanne.matching.ShardEntries;
 import com.rivanne.matching.ShardState;
+import com.rivanne.node.checkpoint.CheckpointProposer;
 import com.rivanne.node.control.CommandProposer;
 import com.rivanne.node.control.ControlsPublisher;
 import com.rivanne.node.control.DisconnectWatcher;
@@ -68,7 +69,9 @@ final class ShardLeader {
             state,
             config);
     this.feeds = new ReportFeeds(state, config, context.shardService().getReportRouter());
-    this.checkpoints = new CheckpointProposer(loop, replica, state.getCheckpoints());
+    this.checkpoints =
+        new CheckpointProposer(
+            loop, replica, state.getCheckpoints(), ShardEntries::encodeSwapCheckpoint);
     this.marketPublisher =
         new MarketPublisher(
             replica, state, config.reportFrameBytes(), config.maxLinkBacklogBytes());

@@ -4,6 +4,7 @@ import com.rivanne.cluster.ClusterView;
 import com.rivanne.cluster.Role;
 import com.rivanne.cluster.shard.BatchReply;
 import com.rivanne.cluster.shard.CheckpointRequest;
+import com.rivanne.cluster.shard.CheckpointResponse;
 import com.rivanne.cluster.shard.ClosedStreams;
 import com.rivanne.cluster.shard.ClosureNotice;
 import com.rivanne.cluster.shard.FeedUpdate;
@@ -257,7 +258,12 @@ final class ShardService {
     private void onCheckpointRequest(CheckpointRequest request) {
       GatewayChannel channel = findChannel(request.shard());
       if (channel != null) {
-        channel.getLeader().getCheckpoints().proposeSwap(connection, request);
+        channel
+            .getLeader()
+            .getCheckpoints()
+            .proposeSwap(
+                request,
+                stored -> new CheckpointResponse(request.swapId(), stored).send(connection));
       }
     }
 

@@ -1,6 +1,5 @@
-package com.rivanne.matching;
+package com.rivanne.cluster.shard;
 
-import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
 import com.rivanne.protocol.wire.Checkpoint;
@@ -9,18 +8,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
-/** The small values that clients store in a shard, by credential and name. Loop-owned. */
+/** The small values that clients store in a group, by credential and name. Loop-owned. */
 public final class CheckpointTable {
-  static final int MAX_NAMES_PER_OWNER = 1024;
+  public static final int MAX_NAMES_PER_OWNER = 1024;
 
   private static final int MAX_NAMES = 16_384;
-  static final int MAX_BYTES = 64 << 20;
+  public static final int MAX_BYTES = 64 << 20;
   // An owner may store this much whatever the others hold.
-  static final int RESERVED_NAMES = 16;
+  public static final int RESERVED_NAMES = 16;
   private static final int RESERVED_BYTES = 64 << 10;
 
   // An entry's key, record and tree node.
@@ -30,8 +30,8 @@ public final class CheckpointTable {
   private final NavigableMap<String, Entry> entries = new TreeMap<>();
 
   private final Map<String, Usage> usageByOwner = new HashMap<>();
-  private final RevocationTable revocations;
-  private final Supplier<ShardRules> rules;
+  private final SequencedSet<String> revokedOwners;
+  private final BooleanSupplier hasVersion4Rules;
   private long byteCount;
 
   private record Entry(String key, long version, byte[] value) {}
@@ -40,9 +40,15 @@ public final class CheckpointTable {
     static final Usage NONE = new Usage(0, 0);
   }
 
-  CheckpointTable(RevocationTable revocations, Supplier<ShardRules> rules) {
-    this.revocations = revocations;
-    this.rules = rules;
+  /**
+   * Creates an empty table.
+   *
+   * @param revokedOwners those whose entries a full table deletes, in this order. The caller adds
+   *     and stores them. The table removes an owner that swaps again, or whose entries it deletes.
+   */
+  public CheckpointTable(SequencedSet<String> revokedOwners, BooleanSupplier hasVersion4Rules) {
+    this.revokedOwners = revokedOwners;
+    this.hasVersion4Rules = hasVersion4Rules;
   }
 
   /** Returns the answer to {@code request}, which has just been applied. */
@@ -57,6 +63,10 @@ public final class CheckpointTable {
 
   public long estimateHeapBytes() {
     return byteCount + (long) entries.size() * OVERHEAD_BYTES_PER_NAME;
+  }
+
+  public boolean hasEntries(String owner) {
+    return usageByOwner.containsKey(owner);
   }
 
   /** Returns the total length of the values of {@code owner}. */
@@ -76,14 +86,10 @@ public final class CheckpointTable {
         : Math.max(0, swap.value().length - entry.value().length);
   }
 
-  void applySwap(CheckpointRequest request) {
-    revocations.markOwnerActive(request.owner());
-    while (!exceedsOwnerLimit(request) && exceedsSharedLimit(request)) {
-      String revokedOwner = revocations.pollRevokedOwner();
-      if (revokedOwner == null) {
-        break;
-      }
-      deleteEntries(revokedOwner);
+  public void applySwap(CheckpointRequest request) {
+    revokedOwners.remove(request.owner());
+    while (!revokedOwners.isEmpty() && !exceedsOwnerLimit(request) && exceedsSharedLimit(request)) {
+      deleteEntries(revokedOwners.removeFirst());
     }
     SwapCheckpoint swap = request.swap();
     Checkpoint current = getCheckpoint(request);
@@ -92,8 +98,14 @@ public final class CheckpointTable {
     }
   }
 
+  public void clearEntries() {
+    entries.clear();
+    usageByOwner.clear();
+    byteCount = 0;
+  }
+
   /** Returns an encoder of the current state that any thread may run. */
-  Consumer<ByteWriter> captureState() {
+  public Consumer<ByteWriter> captureState() {
     List<Entry> captured = List.copyOf(entries.values());
     return writer -> {
       writer.writeVarInt(captured.size());
@@ -105,7 +117,7 @@ public final class CheckpointTable {
     };
   }
 
-  void restoreState(ByteReader reader) {
+  public void restoreState(ByteReader reader) {
     for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
       putEntry(new Entry(reader.readString(), reader.readVarLong(), reader.readByteArray()));
     }
@@ -120,7 +132,7 @@ public final class CheckpointTable {
     SwapCheckpoint swap = request.swap();
     Entry entry = entries.get(toKey(request.owner(), swap.name()));
     boolean lacksName = entry == null && entries.size() >= MAX_NAMES;
-    if (!rules.get().hasVersion4Rules()) {
+    if (!hasVersion4Rules.getAsBoolean()) {
       return lacksName;
     }
     if (entry != null && entry.version() != swap.expectedVersion()) {

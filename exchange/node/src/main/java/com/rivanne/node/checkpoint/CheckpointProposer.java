@@ -1,25 +1,24 @@
-package com.rivanne.node.matching;
+package com.rivanne.node.checkpoint;
 
 import com.rivanne.cluster.shard.CheckpointRequest;
-import com.rivanne.cluster.shard.CheckpointResponse;
-import com.rivanne.matching.CheckpointTable;
-import com.rivanne.matching.ShardEntries;
+import com.rivanne.cluster.shard.CheckpointTable;
 import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.replication.Replica;
-import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.RateLimiter;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Proposes the checkpoint swaps of one leader's term, and answers each once it is applied. A swap
- * that cannot be proposed gets no answer, and its client repeats it. Owned by the shard's event
+ * that cannot be proposed gets no answer, and its client repeats it. Owned by the group's event
  * loop.
  */
-final class CheckpointProposer {
+public final class CheckpointProposer {
   private static final int MAX_PENDING_SWAPS = 1024;
   // For each owner. FIX sessions must still log on, to cancel.
   private static final int LOW_SPACE_BYTES_PER_SECOND = 16 << 10;
@@ -34,21 +33,27 @@ final class CheckpointProposer {
   private final EventLoop loop;
   private final Replica replica;
   private final CheckpointTable table;
+  private final Function<CheckpointRequest, byte[]> entryEncoder;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final Map<String, Integer> pendingCountsByOwner = new HashMap<>();
   private final Map<String, RateLimiter> lowSpaceLimitersByOwner = new HashMap<>();
   private final Map<String, Long> lowHeapMaxBytesByOwner = new HashMap<>();
   private final Map<String, RateLimiter> growthLimitersByOwner = new HashMap<>();
 
-  private record Proposal(long index, Connection connection, CheckpointRequest request) {}
+  private record Proposal(long index, CheckpointRequest request, Consumer<Checkpoint> callback) {}
 
-  CheckpointProposer(EventLoop loop, Replica replica, CheckpointTable table) {
+  public CheckpointProposer(
+      EventLoop loop,
+      Replica replica,
+      CheckpointTable table,
+      Function<CheckpointRequest, byte[]> entryEncoder) {
     this.loop = loop;
     this.replica = replica;
     this.table = table;
+    this.entryEncoder = entryEncoder;
   }
 
-  void proposeSwap(Connection connection, CheckpointRequest request) {
+  public void proposeSwap(CheckpointRequest request, Consumer<Checkpoint> callback) {
     // An owner gets at most half of the slots that the others leave.
     if (pendingCountsByOwner.getOrDefault(request.owner(), 0)
         >= MAX_PENDING_SWAPS - proposals.size()) {
@@ -58,13 +63,13 @@ final class CheckpointProposer {
     if (addedBytes > 0 && !tryAcquireHeap(request.owner(), addedBytes)) {
       return;
     }
-    byte[] payload = ShardEntries.encodeSwapCheckpoint(request);
+    byte[] payload = entryEncoder.apply(request);
     if (replica.isDiskSpaceLow() && !tryAcquireLowSpace(request.owner(), payload.length)) {
       return;
     }
     long index = replica.proposeEntry(payload);
     if (index != Replica.NOT_PROPOSED) {
-      proposals.add(new Proposal(index, connection, request));
+      proposals.add(new Proposal(index, request, callback));
       pendingCountsByOwner.merge(request.owner(), 1, Integer::sum);
     }
   }
@@ -106,13 +111,12 @@ final class CheckpointProposer {
     return true;
   }
 
-  void answerSwaps(long appliedIndex) {
+  public void answerSwaps(long appliedIndex) {
     while (!proposals.isEmpty() && proposals.getFirst().index() <= appliedIndex) {
       Proposal proposal = proposals.removeFirst();
       CheckpointRequest request = proposal.request();
       pendingCountsByOwner.merge(request.owner(), -1, Integer::sum);
-      Checkpoint checkpoint = table.getCheckpoint(request);
-      new CheckpointResponse(request.swapId(), checkpoint).send(proposal.connection());
+      proposal.callback().accept(table.getCheckpoint(request));
     }
   }
 }
