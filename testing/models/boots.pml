@@ -131,7 +131,7 @@ inline resign(process) {
   leader = (leader == process -> NOBODY : leader)
 }
 
-/* BootRegistry.mergeVector. */
+/* BootRegistry.mergeVector. The new boot of a superseded process is start_boot on its kept disk. */
 inline merge_boots(process, new_reserved_id, new_announced_id) {
   if
   :: process == leader && new_announced_id > announced_id[process] ->

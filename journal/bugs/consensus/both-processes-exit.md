@@ -1,7 +1,7 @@
 # Two processes of one node can both exit
 
-**Open.** In [six trials](../../runs/break-boots-and-upgrade.md) with a copy of a node at its own address, both processes exited once,
-and both still ran after 40 s twice. No order was lost. `DuplicateProcessTest` reproduces the two exits with two groups, as an expected failure.
+**Fixed.** Found by an independent test of boots (a model). In [six trials](../../runs/break-boots-and-upgrade.md) with a copy of a node at its own address, both processes exited once,
+and both still ran after 40 s twice. No order was lost.
 
 **Cause of the two exits.** The copy exited in `BootRegistry.recordEcho`, and the original 59 ms later in `BootRegistry.mergeVector`.
 The first is the rule for an unannounced boot whose ID the announced boot has echoed. The second is the rule for a boot that sees a higher announced ID.
@@ -14,13 +14,27 @@ the echo rule ends a higher boot too. So one nonce for each process would not be
 **Not traced.** The two trials in which both kept running, and the round in which the kept process exited after the other had been killed.
 An announcement of the killed process that arrived late would explain the latter.
 
-**Proposed design, not built or modelled.** Separate fencing from the exit.
+**Fix.** Fencing and the exit are separate.
 
-- A superseded replica stops voting and acknowledging, and repeats its handshake under a new ID. To its group that is a restart, which the safety argument covers.
-- The process exits only on proof that another one is alive, such as the echo of a fresh nonce, and only if that one ranks higher in one order of processes
-  that all groups share. The highest process then never exits, and a dead one ends nobody.
+- A superseded replica repeats its handshake under a new ID. To its group that is a restart, which the safety argument covers. The flag `isReservedByQuorum` is gone.
+- Each handshake names its process. A peer that hears one process, another, and the first again relays each one's last claim to the other (`RivalDetector`).
+- A process that a group counts dismisses such a rival, which exits. If both have dismissed each other, in any groups, only the lower process ID exits (`ProcessArbiter`, `processes.pml`).
 
-The open question is liveness: the two outbid each other until the proof arrives, and it must arrive although they contend for their peers' connections.
+| Option that lost | Why |
+|---|---|
+| The higher process ID always stays | A copy that reaches one peer, and can never be admitted, would end the working process half of the time. |
+| One designated group decides | The copy may reach none of that group's peers, and would contend in the others for good. |
+| Keep the echo of boot IDs | Two processes that take all peers in turn draw a new ID each time, so no echo is ever current. |
+| Exit unless the node's address leads to itself | Each copy of the trials had its own address. |
+
+**Tests.** `DuplicateProcessTest.shouldKeepOneProcessOfANodeThatHostsTwoGroups`, `shouldKeepTheOriginalIfTheProcessThatSupersededItHasEnded`, `shouldStopOneOfTwoProcessesThatDismissEachOther` and
+`shouldStopOneOfTwoProcessesThatTakeAllPeersInTurn`. `SafetyChecker` refuses two exits that cause each other. `assertOriginalCompletesNoQuorum` had required the exit on the mere sight of a higher boot,
+which is the bug. It now requires that the original waits in its handshake, and exits once the duplicate has answered.
+
+**Cost.** A handshake has 24 more bytes. An exit takes three changes of a peer's connection, in which the two may supersede each other once more.
+
+**What remains.** A process that is killed just after it has sent a dismissal still ends the other; no protocol can exclude that. A process that shares no peer with the other is never told, and keeps running without a vote.
+That may explain the two trials in which both ran: nobody connects to a copy at its own address, and the node with the highest ID connects to nobody.
 
 ## The timeouts of `SuccessorTest`
 

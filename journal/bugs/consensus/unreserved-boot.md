@@ -1,6 +1,6 @@
 # A dead boot without a reservation superseded the only process
 
-**Fixed for a deleted replica, open for a lost disk.** Found by simulation seed 43003289.
+**Fixed.** Found by simulation seed 43003289.
 
 **Symptom.** A matching node exited with `another process runs as node 1`, although it had no second process.
 
@@ -15,7 +15,6 @@ That is the vector of a replica that restarts from its tombstone and receives th
 
 **Wrong guess.** The message suggested [the exit of two processes](both-processes-exit.md), but the seed injects no duplicate.
 
-**Open.** If the disk is wiped or replaced by an old copy after such an announcement, and the next reservation reaches no peer that knows it, nothing
-orders the two IDs. The process may exit when such a peer returns. The exit affects only availability, and a restart reserves a higher ID once the peers have exchanged their vectors.
-`DuplicateProcessTest.shouldKeepASingleProcessWhoseDiskWasWipedAfterATrustedStart` reproduces it as an expected failure.
-The design proposed for two processes, in which only a live process causes an exit, would end this case too.
+**A lost disk.** If the disk is wiped or replaced by an old copy after such an announcement, and the next reservation reaches no peer that knows it, nothing
+orders the two IDs, and the process exited when such a peer returned. Now [only a live process causes an exit](both-processes-exit.md), and the replica repeats its handshake.
+`DuplicateProcessTest.shouldKeepASingleProcessWhoseDiskWasWipedAfterATrustedStart` shows it.

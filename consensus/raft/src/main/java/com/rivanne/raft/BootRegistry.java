@@ -1,10 +1,7 @@
 package com.rivanne.raft;
 
 import com.rivanne.raft.BootVector.NodeBoots;
-import com.rivanne.raft.Message.BootEcho;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,18 +17,17 @@ import java.util.random.RandomGenerator;
  * than any that was announced, so that a dead boot never supersedes a live one.
  *
  * <p>A boot has no reservation if {@code trust} or {@code recover} skips it, if a majority is
- * damaged, or if it is the sole voter. A higher boot may then be a dead one, so the replica repeats
- * its handshake under a new ID instead of exiting.
+ * damaged, or if it is the sole voter. A higher boot may thus be a dead one, as may one that
+ * superseded a running process. So a superseded replica repeats its handshake under a new ID, and
+ * only {@link RivalDetector} ends a process.
  */
 final class BootRegistry {
   private static final int NONCE_BITS = 32;
 
   private final int localId;
   private final RandomGenerator random;
-  private final Map<Integer, BootEcho> echoByPeerId = new HashMap<>();
   private BootVector vector;
   private long localBootId;
-  private boolean isReservedByQuorum;
 
   BootRegistry(int localId, BootVector storedVector, RandomGenerator random) {
     this.localId = localId;
@@ -39,10 +35,7 @@ final class BootRegistry {
     vector = storedVector;
   }
 
-  /**
-   * Continues the stored boot. A higher one may be dead by now, so it is treated like a boot
-   * without a reservation.
-   */
+  /** Continues the stored boot. */
   void resumeBoot() {
     localBootId = getBootId(localId);
   }
@@ -74,55 +67,21 @@ final class BootRegistry {
     long number = (vector.getReservedId(localId) >>> NONCE_BITS) + 1;
     Invariants.checkRange("boot number", number, 1, Integer.MAX_VALUE);
     localBootId = number << NONCE_BITS | Integer.toUnsignedLong(random.nextInt());
-    isReservedByQuorum = false;
     recordLocalBoot(0);
   }
 
-  /** {@code isReservedByQuorum} is false unless the reservation has met every earlier one. */
-  void announceBoot(boolean isReservedByQuorum) {
+  void announceBoot() {
     if (!hasHighestReservation()) {
       drawBootId();
     }
-    this.isReservedByQuorum = isReservedByQuorum;
     recordLocalBoot(localBootId);
   }
 
-  /**
-   * Returns whether the vector changed.
-   *
-   * @throws SupersededBootException if {@code other} names a later process of this node. A higher
-   *     boot can be an earlier one only if the local boot is not reserved by a quorum. In that case
-   *     the local boot ceases to be announced.
-   */
+  /** Returns whether the vector changed. A higher boot of this node ends the local announcement. */
   boolean mergeVector(BootVector other) {
-    if (isReservedByQuorum && other.getAnnouncedId(localId) > localBootId) {
-      throw new SupersededBootException(localId);
-    }
     BootVector previous = vector;
     vector = vector.merge(other);
     return !vector.equals(previous);
-  }
-
-  BootEcho getEcho(int peerId) {
-    return echoByPeerId.getOrDefault(peerId, BootEcho.NONE);
-  }
-
-  /**
-   * Takes the echo of a handshake from {@code senderBootId}.
-   *
-   * @throws SupersededBootException if the local boot is unannounced and the announced one has
-   *     echoed its ID. Without a quorum, it would contend for its peers' connections indefinitely.
-   */
-  void recordEcho(int peerId, long senderBootId, BootEcho received) {
-    if (!isAnnounced() && received.confirmedId() == localBootId) {
-      throw new SupersededBootException(localId);
-    }
-    BootEcho previous = getEcho(peerId);
-    echoByPeerId.put(
-        peerId,
-        senderBootId == getBootId(peerId)
-            ? new BootEcho(previous.reportedId(), received.reportedId(), received.echoedId())
-            : new BootEcho(senderBootId, received.reportedId(), previous.confirmedId()));
   }
 
   private void recordLocalBoot(long announcedId) {

@@ -24,6 +24,7 @@ final class Handshaker {
   private final RaftConfig config;
   private final LocalState local;
   private final BootRegistry boots;
+  private final RivalDetector rivals;
   // The nodes to which a handshake is due, and those among them that are asked for a reply.
   private final BitSet receiverIds = new BitSet();
   private final BitSet requestedIds = new BitSet();
@@ -36,10 +37,11 @@ final class Handshaker {
   private List<Integer> hostNodeIds = List.of();
   private int ticksSinceRequest;
 
-  Handshaker(RaftConfig config, LocalState local, BootRegistry boots) {
+  Handshaker(RaftConfig config, LocalState local, BootRegistry boots, ProcessArbiter arbiter) {
     this.config = config;
     this.local = local;
     this.boots = boots;
+    rivals = new RivalDetector(config.localId(), arbiter, boots);
     answers = new Tally(config, local);
   }
 
@@ -66,7 +68,7 @@ final class Handshaker {
   /** Completes the handshake on the operator's assertion that the stored term is current. */
   void skipQuorum() {
     if (!boots.isAnnounced()) {
-      boots.announceBoot(/* isReservedByQuorum= */ false);
+      boots.announceBoot();
       local.persistTerm();
       notifyPeers();
     }
@@ -98,8 +100,7 @@ final class Handshaker {
     if (!boots.hasHighestReservation()) {
       restartHandshake();
     } else if (listAwaitedTargetIds().isEmpty()) {
-      boolean isSoleVoter = local.getMembership().hasSoleVoter(config.localId());
-      boots.announceBoot(/* isReservedByQuorum= */ !isSoleVoter && !reservations.isMajorityLost());
+      boots.announceBoot();
       startRound();
     }
   }
@@ -197,7 +198,9 @@ final class Handshaker {
       }
       return;
     }
-    boots.recordEcho(peerId, message.senderBootId(), handshake.echo());
+    if (rivals.onHandshake(peerId, handshake)) {
+      receiverIds.set(peerId);
+    }
     // An unannounced sender's vector names its previous boot, which did not give this answer.
     boolean isAnswer =
         boots.isAnnounced()
@@ -211,9 +214,19 @@ final class Handshaker {
   /** Sends the handshakes that are due, once all that they report is durable. */
   void flush() {
     if (!receiverIds.isEmpty() && local.isStateDurable()) {
-      receiverIds.stream().forEach(id -> local.sendHandshake(id, requestedIds.get(id)));
+      receiverIds.stream().forEach(this::sendHandshake);
       receiverIds.clear();
       requestedIds.clear();
     }
+  }
+
+  private void sendHandshake(int peerId) {
+    local.sendHandshake(
+        peerId,
+        new Handshake(
+            requestedIds.get(peerId),
+            rivals.createClaim(peerId),
+            rivals.getRivalClaim(peerId),
+            local.createAttestation()));
   }
 }

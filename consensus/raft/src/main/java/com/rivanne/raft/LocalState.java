@@ -210,8 +210,7 @@ final class LocalState {
   }
 
   /** Call only while {@link #isStateDurable} holds. */
-  void sendHandshake(int peerId, boolean replyRequested) {
-    var handshake = new Handshake(replyRequested, boots.getEcho(peerId), createAttestation());
+  void sendHandshake(int peerId, Handshake handshake) {
     long receiverBootId = boots.getVector().getReservedId(peerId);
     output.send(peerId, new Message(boots.getLocalBootId(), receiverBootId, term, handshake));
   }

@@ -22,8 +22,8 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
   public static Message createRemovalNotice(
       Membership tombstone, BootVector boots, long receiverBootId) {
     var attestation = new Attestation(Trust.DAMAGED, false, tombstone, boots);
-    return new Message(
-        0, receiverBootId, tombstone.term(), new Handshake(false, BootEcho.NONE, attestation));
+    var handshake = new Handshake(false, ProcessClaim.NONE, ProcessClaim.NONE, attestation);
+    return new Message(0, receiverBootId, tombstone.term(), handshake);
   }
 
   /**
@@ -138,8 +138,12 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
   /**
    * Reports the sender's durable term, membership and boot vector. The only body that is accepted
    * from or for a boot other than the current one.
+   *
+   * @param rivalClaim the last claim of a second process of the receiver's node; see {@link
+   *     RivalDetector}
    */
-  public record Handshake(boolean replyRequested, BootEcho echo, Attestation attestation)
+  public record Handshake(
+      boolean replyRequested, ProcessClaim claim, ProcessClaim rivalClaim, Attestation attestation)
       implements Body {
     @Override
     public BootVector boots() {
@@ -148,16 +152,14 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
   }
 
   /**
-   * The three steps that prove to an unannounced boot that the announced boot of its node still
-   * runs. A peer that both reach relays them. Each ID is 0 if there is none.
+   * Identifies a process; see {@link ProcessArbiter}.
    *
-   * @param reportedId the last boot of the receiver's node, other than the announced one, from
-   *     which the sender has had a handshake
-   * @param echoedId the last {@code reportedId} from the receiver
-   * @param confirmedId the last {@code echoedId} from the announced boot of the receiver's node
+   * @param dismissedId another process of its node that is to exit, or 0
+   * @param announcedBootId the node's boot as that process knew it. A later one voids the
+   *     dismissal.
    */
-  public record BootEcho(long reportedId, long echoedId, long confirmedId) {
-    static final BootEcho NONE = new BootEcho(0, 0, 0);
+  public record ProcessClaim(long processId, long dismissedId, long announcedBootId) {
+    static final ProcessClaim NONE = new ProcessClaim(0, 0, 0);
   }
 
   /**

@@ -9,11 +9,11 @@ import com.rivanne.raft.Message.AppendAccepted;
 import com.rivanne.raft.Message.AppendRejected;
 import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.Body;
-import com.rivanne.raft.Message.BootEcho;
 import com.rivanne.raft.Message.CommitNotice;
 import com.rivanne.raft.Message.Handshake;
 import com.rivanne.raft.Message.Heartbeat;
 import com.rivanne.raft.Message.HeartbeatResponse;
+import com.rivanne.raft.Message.ProcessClaim;
 import com.rivanne.raft.Message.Resignation;
 import com.rivanne.raft.Message.SnapshotNotice;
 import com.rivanne.raft.Message.TermNotice;
@@ -28,7 +28,7 @@ import java.util.List;
  */
 public final class MessageCodec {
   /** The version of this format, which hosts compare when they connect. */
-  public static final int VERSION = 7;
+  public static final int VERSION = 8;
 
   private static final int APPEND = 0;
   private static final int APPEND_ACCEPTED = 1;
@@ -117,13 +117,12 @@ public final class MessageCodec {
         writer.writeBoolean(preVote);
         writeAttestation(attestation, writer);
       }
-      case Handshake(boolean replyRequested, BootEcho echo, Attestation attestation) -> {
+      case Handshake handshake -> {
         writer.writeByte(HANDSHAKE);
-        writer.writeBoolean(replyRequested);
-        writer.writeLong(echo.reportedId());
-        writer.writeLong(echo.echoedId());
-        writer.writeLong(echo.confirmedId());
-        writeAttestation(attestation, writer);
+        writer.writeBoolean(handshake.replyRequested());
+        writeClaim(handshake.claim(), writer);
+        writeClaim(handshake.rivalClaim(), writer);
+        writeAttestation(handshake.attestation(), writer);
       }
     }
   }
@@ -170,10 +169,20 @@ public final class MessageCodec {
       case HANDSHAKE ->
           new Handshake(
               reader.readBoolean(),
-              new BootEcho(reader.readLong(), reader.readLong(), reader.readLong()),
+              readClaim(reader), readClaim(reader),
               readAttestation(reader));
       default -> throw new MalformedDataException("unknown Raft message type " + typeCode);
     };
+  }
+
+  private static void writeClaim(ProcessClaim claim, ByteWriter writer) {
+    writer.writeLong(claim.processId());
+    writer.writeLong(claim.dismissedId());
+    writer.writeLong(claim.announcedBootId());
+  }
+
+  private static ProcessClaim readClaim(ByteReader reader) {
+    return new ProcessClaim(reader.readLong(), reader.readLong(), reader.readLong());
   }
 
   private static List<Entry> readEntries(ByteReader reader) {

@@ -29,10 +29,11 @@ public final class RaftReplica {
   /**
    * Restores a replica without emitting effects.
    *
+   * @param arbiter the one that all replicas of this process share
    * @param random the source of the boot ID's nonce, so its sequence must differ between starts
    */
   public RaftReplica(
-      RaftConfig config, StoredState stored, RandomGenerator random, RaftOutput output) {
+      RaftConfig config, ProcessArbiter arbiter, StoredState stored, RandomGenerator random, RaftOutput output) {
     log = new RaftLog(stored);
     writes = new WriteTracker(log, output);
     boolean hasGap =
@@ -49,7 +50,7 @@ public final class RaftReplica {
     } else {
       boots.drawBootId();
     }
-    handshaker = new Handshaker(config, local, boots);
+    handshaker = new Handshaker(config, local, boots, arbiter);
     var context = new ReplicaContext(config, log, writes, local, output);
     roles = new RoleMachine(context, boots, handshaker, random);
   }

@@ -263,7 +263,7 @@ final class RoleMachine {
     }
   }
 
-  /** Continues as after a restart, because the local boot had skipped its reservation. */
+  /** Continues as after a restart, because a higher boot of this node has superseded it. */
   private void startNewBoot() {
     stepDown();
     elector.abandonCampaign();

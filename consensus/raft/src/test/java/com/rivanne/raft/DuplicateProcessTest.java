@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two processes run as one node, and each peer is connected to one of them at a time. */
 class DuplicateProcessTest {
@@ -93,7 +93,6 @@ class DuplicateProcessTest {
   }
 
   @Test
-  @ExpectedToFail("Each group decides the exit; see journal/bugs/consensus/both-processes-exit.md")
   void shouldKeepOneProcessOfANodeThatHostsTwoGroups() {
     // The duplicate reaches both peers of one group, and contends for one peer of the other.
     admitDuplicate();
@@ -116,6 +115,56 @@ class DuplicateProcessTest {
     boolean isOriginalUp = group.getNode(2).isUp() && contendedGroup.getNode(2).isUp();
     boolean isDuplicateUp = group.duplicate.isUp() && contendedGroup.duplicate.isUp();
     assertThat(List.of(isOriginalUp, isDuplicateUp)).contains(true);
+  }
+
+  @Test
+  void shouldKeepTheOriginalIfTheProcessThatSupersededItHasEnded() {
+    admitDuplicate();
+    group.duplicate.crashProcess();
+
+    connectToDuplicate();
+    group.runUntilStable();
+
+    assertThat(group.getNode(2).isUp()).isTrue();
+    group.assertConverged();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void shouldStopOneOfTwoProcessesThatDismissEachOther(long originalId, long duplicateId) {
+    TestGroup otherGroup = TestGroup.startGroup(3);
+    var original = new ProcessArbiter(100 + originalId);
+    var duplicate = new ProcessArbiter(100 + duplicateId);
+    List<TestGroup> groups = List.of(group, otherGroup);
+    for (TestGroup each : groups) {
+      each.getNode(2).resumeProcess(original);
+      each.startDuplicate(2);
+      each.duplicate.resumeProcess(duplicate);
+    }
+    // One group counts the duplicate, and the other counts the original.
+    connectToDuplicate(0, 1);
+    groups.forEach(TestGroup::runUntilStable);
+
+    for (int round = 0; round < 6; round++) {
+      groups.forEach(each -> reconnectPeers(each, 1));
+    }
+
+    assertThat(groups.stream().allMatch(each -> each.getNode(2).isUp()))
+        .isEqualTo(originalId > duplicateId);
+    assertThat(groups.stream().allMatch(each -> each.duplicate.isUp()))
+        .isEqualTo(duplicateId > originalId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5, 50})
+  void shouldStopOneOfTwoProcessesThatTakeAllPeersInTurn(int heldTicks) {
+    group.startDuplicate(2);
+    for (int round = 0; round < 4; round++) {
+      reconnectPeers(group, 0, 1);
+      group.runTicks(heldTicks);
+    }
+
+    assertThat(group.getNode(2).isUp()).isNotEqualTo(group.duplicate.isUp());
   }
 
   @Test
@@ -205,9 +254,6 @@ class DuplicateProcessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The dead boot has the higher ID; see journal/bugs/consensus/unreserved-boot.md",
-      withExceptions = SupersededBootException.class)
   void shouldKeepASingleProcessWhoseDiskWasWipedAfterATrustedStart() {
     TestGroup ledger = TestGroup.startGroup(5);
     ledger.isolateNodes(0, 4);
@@ -335,10 +381,17 @@ class DuplicateProcessTest {
 
   private void assertOriginalCompletesNoQuorum() {
     assertOriginalElectsNoLeader();
+    assertThat(group.getReplica(2).getStatus().waitReason()).isEqualTo(WaitReason.HANDSHAKE);
+
+    // The original exits once the duplicate has shown, through node 1, that it still runs.
+    connectToDuplicate(0, 1);
+    group.healNetwork();
+    group.runUntilStable();
+    connectToDuplicate(0);
+    group.runTicks(TestGroup.HEARTBEAT_TICKS);
     assertThat(group.getNode(2).isUp()).isFalse();
 
     connectToDuplicate(0, 1);
-    group.healNetwork();
     group.runUntilStable();
     assertThat(group.getAppliedCommands(1)).containsExactly("a");
     assertThat(group.duplicate.isUp()).isTrue();
@@ -349,6 +402,15 @@ class DuplicateProcessTest {
     group.startDuplicate(2);
     group.runUntilStable();
     assertThat(group.duplicate.replica.getTrust()).isEqualTo(Trust.TRUSTED);
+  }
+
+  /** Connects each of {@code peerIds} to the other process of node 2. */
+  private static void reconnectPeers(TestGroup shard, int... peerIds) {
+    for (int peerId : peerIds) {
+      shard.duplicatePeerIds.flip(peerId);
+      shard.getReplica(peerId).onPeerConnected(2);
+    }
+    shard.deliverAll();
   }
 
   private void restartProcess(TestNode node) {

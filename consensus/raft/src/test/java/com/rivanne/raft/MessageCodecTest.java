@@ -39,7 +39,7 @@ class MessageCodecTest {
             new Message.TermNotice(),
             new Message.VoteRequest(true, 15, 16, membership, boots),
             new Message.Vote(false, attestation),
-            new Message.Handshake(true, new Message.BootEcho(17, 23, Long.MAX_VALUE), attestation))
+            new Message.Handshake(true, new Message.ProcessClaim(17, 23, Long.MAX_VALUE), new Message.ProcessClaim(-5, 17, 29), attestation))
         .map(body -> new Message(Long.MAX_VALUE, 18, 300, body));
   }
 

@@ -14,6 +14,7 @@ final class SafetyChecker {
   private final List<Entry> committedEntries = new ArrayList<>();
   private final Map<Long, RaftReplica> leadersByTerm = new HashMap<>();
   private final List<Read> pendingReads = new ArrayList<>();
+  private final Map<Long, Long> rivalIdByExitedId = new HashMap<>();
   int confirmedReadCount;
 
   int getCommittedCount() {
@@ -36,6 +37,14 @@ final class SafetyChecker {
     if (round != RaftReplica.NOT_ACCEPTED) {
       pendingReads.add(new Read(replica, replica.getTerm(), round, committedEntries.size()));
     }
+  }
+
+  /** Checks that two processes do not end each other. */
+  void recordExit(long processId, long rivalId) {
+    if (rivalIdByExitedId.getOrDefault(rivalId, 0L) == processId) {
+      throw new AssertionError("processes " + processId + " and " + rivalId + " both exited");
+    }
+    rivalIdByExitedId.put(processId, rivalId);
   }
 
   void checkNode(TestNode node) {

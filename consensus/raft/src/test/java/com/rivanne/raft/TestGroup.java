@@ -45,6 +45,7 @@ final class TestGroup {
   // A second process of one node, or null.
   TestNode duplicate;
   int retirementCount;
+  long processCount;
   private long lineageCount;
   private Predicate<Packet> blockRule = _ -> false;
 
@@ -169,6 +170,8 @@ final class TestGroup {
         if (!hasDuplicate(receiver.id)) {
           throw exception;
         }
+        long rivalId = ((Message.Handshake) message.body()).rivalClaim().processId();
+        checker.recordExit(receiver.processId, rivalId);
         retirementCount++;
         receiver.crashProcess();
       }

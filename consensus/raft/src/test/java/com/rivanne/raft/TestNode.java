@@ -15,6 +15,7 @@ final class TestNode implements RaftOutput {
   TestDisk disk;
   // Null while the node is down.
   RaftReplica replica;
+  long processId;
   boolean diskStalled;
   long appliedIndex;
   long requestedSnapshotIndex;
@@ -37,8 +38,14 @@ final class TestNode implements RaftOutput {
 
   /** Restarts in the lineage of the previous process. */
   void resumeProcess() {
+    resumeProcess(new ProcessArbiter(++group.processCount));
+  }
+
+  /** As {@link #resumeProcess()}, in a process that may host replicas of other groups too. */
+  void resumeProcess(ProcessArbiter arbiter) {
     crashProcess();
-    replica = new RaftReplica(config, disk.copyState(), group.random.split(), this);
+    processId = arbiter.getProcessId();
+    replica = new RaftReplica(config, arbiter, disk.copyState(), group.random.split(), this);
     appliedIndex = disk.snapshotIndex;
     requestedSnapshotIndex = 0;
     flush();

@@ -1,5 +1,6 @@
 package com.rivanne.replication.host;
 
+import com.rivanne.raft.ProcessArbiter;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.replication.disk.DataDirectory;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;
@@ -24,6 +25,7 @@ public final class RecoveredNode {
   private final ReplicationConfig config;
   private final WriteAheadLog log;
   private final long lineageId;
+  private final ProcessArbiter arbiter;
   private final Topology.Node node;
   private final ReplicaProvisioner provisioner;
   private final NodeReplicas replicas;
@@ -40,6 +42,8 @@ public final class RecoveredNode {
         DataDirectory.open(root, cluster.getConfig(), nodeId, config.wal(), host);
     log = directory.getLog();
     lineageId = directory.getLineageId();
+    // A lineage's ID is random, and its processes run one after another on one machine's clock.
+    arbiter = new ProcessArbiter((lineageId + host.getEventLoops().getFirst().getTimeNs()) | 1);
     var placements =
         new PlacementHistory(
             cluster,
@@ -88,6 +92,10 @@ public final class RecoveredNode {
 
   long getLineageId() {
     return lineageId;
+  }
+
+  ProcessArbiter getArbiter() {
+    return arbiter;
   }
 
   WriteAheadLog getLog() {

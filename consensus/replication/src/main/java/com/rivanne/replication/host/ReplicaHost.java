@@ -76,6 +76,7 @@ public final class ReplicaHost {
             cluster,
             node.getNodeId(),
             node.getLineageId(),
+            node.getArbiter(),
             config,
             disk,
             network,

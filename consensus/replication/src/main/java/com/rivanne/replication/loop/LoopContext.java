@@ -1,5 +1,6 @@
 package com.rivanne.replication.loop;
 
+import com.rivanne.raft.ProcessArbiter;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.replication.StateMachineFactory;
 import com.rivanne.replication.disk.LoopDisk;
@@ -19,6 +20,7 @@ public record LoopContext(
     TopologyView view,
     int nodeId,
     long lineageId,
+    ProcessArbiter arbiter,
     ReplicationConfig config,
     LoopDisk disk,
     PeerNetwork network,
