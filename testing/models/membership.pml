@@ -9,6 +9,7 @@
  *   MAX_TERM=n         Default 3.
  *   MAX_MEMBERSHIPS=n  Including the first; default 4.
  *   MAX_ROLLBACKS=n    Default 0.
+ *   UNSYNCED           A leader sends a membership before it has stored it, and may crash meanwhile.
  *   REMOVED=guard      One of the guards below.
  */
 
@@ -34,6 +35,10 @@ mtype = { restatement, stored_by_majority, same_membership_votes,
 #define MAX_ROLLBACKS 0
 #endif
 
+#ifndef UNSYNCED
+#define UNSYNCED false
+#endif
+
 #define NODES 4
 #define TRUSTED 0
 #define CATCHING_UP 1
@@ -53,6 +58,8 @@ byte membership_count = 1;
 byte term[NODES] = 1;
 byte log[NODES];
 byte membership[NODES];
+/* 1 plus the stored membership, while a leader's write of a later one is pending. Otherwise 0. */
+byte stored_membership[NODES];
 byte phase[NODES];
 byte leaders;
 /* By leader: the nodes that have acknowledged its membership, and those that have its entry. */
@@ -89,11 +96,13 @@ hidden byte one_leader_per_term, no_lost_entry;
 #define MAY_CREATE (LEADS && membership_count < MAX_MEMBERSHIPS && CONTAINS(committed, term[node]))
 #define IS_RESTATED (membership_term[membership[node]] == term[node])
 #define IS_ESTABLISHED \
-  (GUARD(restatement, IS_RESTATED) \
+  (GUARD(restatement, IS_RESTATED) && stored_membership[node] == 0 \
    && GUARD(stored_by_majority, IS_MAJORITY(membership_acks[node])) \
    && IS_MAJORITY(entry_acks[node]))
 
+/* A replica that does not lead sends nothing before its pending write is complete. */
 inline step_down(id) {
+  stored_membership[id] = 0;
   leaders = leaders & ~BIT(id);
   membership_acks[id] = 0;
   entry_acks[id] = 0
@@ -199,6 +208,10 @@ inline create_membership(may_drop) {
   learners[membership_count] = (COUNT_RANKS(new_voters) == 2) * new_learners;
   retained[membership_count] = new_retained;
   non_members[membership_count] = (may_drop) * ((BIT(NODES) - 1) & ~new_voters);
+  if
+  :: UNSYNCED && stored_membership[node] == 0 -> stored_membership[node] = membership[node] + 1
+  :: else
+  fi;
   membership[node] = membership_count;
   membership_count++;
   membership_acks[node] = BIT(node)
@@ -256,6 +269,13 @@ inline roll_back(keeps_entries) {
   restart_with_log(keeps_entries * (log[node] & (BIT(term[node] + 1) - 1)))
 }
 
+/* The process resumes its boot, so it stays trusted, and other leaders keep its answers. */
+inline lose_pending_write() {
+  printf("%d restarts without its membership\n", node);
+  membership[node] = stored_membership[node] - 1;
+  step_down(node)
+}
+
 inline delete_replica() {
   printf("%d deletes its replica\n", node);
   restart_with_log(0)
@@ -307,6 +327,8 @@ active proctype group() {
             change_voters(BIT(other), false, BIT(other), 0))
        STEP(MAY_CHANGE && MAY_EXCHANGE, change_voters(BIT(JOINING), false, 0, other))
        STEP(other == 0 && CONTAINS(non_members[membership[node]], node), delete_replica())
+       STEP(other == 0 && stored_membership[node] != 0, stored_membership[node] = 0)
+       STEP(other == 0 && stored_membership[node] != 0, lose_pending_write())
        STEP(MAY_ROLL_BACK, roll_back(false))
        STEP(MAY_ROLL_BACK, roll_back(true))
        :: else

@@ -38,6 +38,8 @@ final class Leader {
   private @Nullable LogSender transferTarget;
   private int ticksUntilTransferAbort;
   private boolean timeoutNowSent;
+  // The time for which a quorum of followers has had a membership that this replica has not stored.
+  private int membershipLagTicks;
 
   Leader(ReplicaContext context) {
     this.context = context;
@@ -115,7 +117,21 @@ final class Leader {
         && (--ticksUntilTransferAbort <= 0 || !transferTarget.isElectable())) {
       transferTarget = null;
     }
+    transferIfDiskLags();
     advanceMembership();
+  }
+
+  /** The next step needs the local write. Disks that are all slow alike move no leader. */
+  private void transferIfDiskLags() {
+    boolean isLagging =
+        !local.isTermDurable()
+            && transferTarget == null
+            && findMajorityValue(0, LogSender::getMembershipVersion)
+                == local.getMembership().version();
+    membershipLagTicks = isLagging ? membershipLagTicks + 1 : 0;
+    if (membershipLagTicks >= config.electionTicks()) {
+      startTransfer(_ -> true);
+    }
   }
 
   /** Reissues the membership in this term, which supersedes any change of an earlier leader. */

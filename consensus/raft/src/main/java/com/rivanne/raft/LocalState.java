@@ -4,14 +4,15 @@ import com.rivanne.raft.Message.Attestation;
 import com.rivanne.raft.Message.Body;
 import com.rivanne.raft.Message.Handshake;
 import com.rivanne.raft.Message.HeartbeatResponse;
+import com.rivanne.raft.Message.LeaderRequest;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The hard state and the trust of a replica, and the only sender of its messages.
  *
- * <p>Invariant: no message leaves before the term is durable, none that depends on the membership
- * before that is, and no handshake before the boot vector is.
+ * <p>Invariant: no message leaves before the term is durable, no vote or acknowledgement
+ * before the membership is, and no handshake before the boot vector is.
  */
 final class LocalState {
   private static final int MAX_WITHHELD_MESSAGES = 64;
@@ -186,7 +187,8 @@ final class LocalState {
 
   void sendMessage(int receiverId, Body body) {
     Message message = createMessage(receiverId, body);
-    if (stateWriteNumber == 0) {
+    // A leader counts its own copy of a membership only once that is durable, as with an entry.
+    if (stateWriteNumber == 0 || (isOnlyMembershipPending && body instanceof LeaderRequest)) {
       output.send(receiverId, message);
       return;
     }

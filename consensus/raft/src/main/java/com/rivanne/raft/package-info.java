@@ -8,7 +8,7 @@
  *   <caption>Replication</caption>
  *   <tr><th>Topic<th>Behaviour
  *   <tr><td>Durability<td>A copy counts once it is synced, the leader's too. The leader sends while
- *       it syncs. No message leaves before its term is durable.
+ *       it syncs, entries and memberships alike. No message leaves before its term is durable.
  *   <tr><td>Batching<td>One {@code flush} emits one write, one append for each follower (split at
  *       {@code maxAppendBytes}), or one acknowledgement.
  *   <tr><td>Commit index<td>Travels in appends and heartbeats, and by itself after any entry but a

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 0 to 2 start as the voters, and nodes 3 to 5 are spare. */
 class MembershipTest {
@@ -67,9 +66,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leader sends no heartbeat while it syncs a membership",
-      withExceptions = AssertionError.class)
   void shouldMoveInOneTermWhileEveryVoterSyncsSlowly() {
     long term = group.getReplica(0).getTerm();
     var placement = new Placement(1, List.of(0, 1, 3));
@@ -87,6 +83,17 @@ class MembershipTest {
     }
 
     assertThat(group.getReplica(0).getTerm()).as("term").isEqualTo(term);
+  }
+
+  @Test
+  void shouldCommitWhileOnlyTheLeaderSyncsAMembership() {
+    group.getNode(0).diskStalled = true;
+    group.getReplica(0).requestPlacement(new Placement(1, List.of(0, 1, 3)));
+    group.runTicks(TestGroup.ELECTION_TICKS / 2);
+
+    group.replicateCommand(0, "a");
+
+    assertThat(group.getAppliedCommands(0)).containsExactly("a");
   }
 
   @Test
