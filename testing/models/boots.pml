@@ -23,6 +23,9 @@
 #ifndef RESUME
 #define RESUME true /* A trusted replica may restart under its stored boot ID. */
 #endif
+#ifndef SNAPSHOTS
+#define SNAPSHOTS false /* Any number of the other nodes may lose only their snapshots. No disk is old. */
+#endif
 #ifndef MACHINES
 #define MACHINES 2
 #endif
@@ -40,11 +43,11 @@
 mtype = {
   reservation, announcement_quorum, stored_boots, boots_in_votes, boots_in_handshakes,
   boots_in_memberships, current_disk, formatted_is_damaged,
-  every_voter, group_creation
+  every_voter, group_creation, covered_log
 };
 
 /* -DGOAL=name asserts that an event never happens. The violation shows that the model has it. */
-mtype = { later_process_leads, resumed_replica_leads, new_group_commits };
+mtype = { later_process_leads, resumed_replica_leads, new_group_commits, damaged_majority_elects };
 #ifndef GOAL
 #define GOAL nothing
 #endif
@@ -57,6 +60,7 @@ hidden byte goal_is_unreachable;
 #define PROCESSES (NODES + 1)
 #define NODE(process) ((process) % NODES)
 #define NOBODY 255
+#define UNKNOWN_COUNT 255
 
 /* A boot ID is a number and a nonce. The first boot has ID 0. */
 #define NEXT_BOOT_ID(highest_id, nonce) (((highest_id) / 4 + 1) * 4 + (nonce))
@@ -92,6 +96,7 @@ byte announced_id[PROCESSES];
 byte phase[PROCESSES];
 byte trust[PROCESSES];
 byte boot_id[PROCESSES];
+byte lost_entry_count[PROCESSES] = UNKNOWN_COUNT; /* StoredState.lostLogEnd. */
 byte answered_nodes[PROCESSES];
 byte trusted_nodes[PROCESSES];
 
@@ -113,6 +118,7 @@ byte peer_start_count;
 byte has_resumed;
 
 hidden byte member, nodes, trusted, damaged_count, highest_id, is_valid, has_quorum;
+hidden byte longest_count, covered_count;
 
 #define self (_pid % PROCESSES)
 #define IS_NODE_0(process) (NODE(process) == 0)
@@ -166,6 +172,7 @@ inline receive_handshake(receiver, sender) {
 /* ---- Starts ---- */
 
 inline lose_data(disk) {
+  lost_entry_count[self] = UNKNOWN_COUNT;
   term[self] = (disk == SUSPECT && !FORMAT);
   entry_count[self] = term[self];
   version[self] = 0;
@@ -189,6 +196,7 @@ inline draw_boot_id(nonce) {
 inline start_boot(disk, nonce) {
   d_step {
     MAY_START(nonce) && (disk == TRUSTED || disk == DAMAGED || (disk == FORMATTED) == FORMAT) &&
+    !(SNAPSHOTS && disk == SUSPECT) &&
     (disk == TRUSTED && (!IS_NODE_0(self) || last_machine == self) || MAY_LOSE_DATA) ->
     printf("%d starts on disk %d\n", self, disk);
     resign(self);
@@ -239,6 +247,20 @@ inline resume_boot() {
     :: !HAS_GUARD(stored_boots) && !IS_NODE_0(self) -> reserved_id[self] = 0; announced_id[self] = 0
     :: else
     fi
+  }
+}
+
+/* The hard state is intact, and the log shows only where it ended. */
+inline lose_snapshot() {
+  d_step {
+    SNAPSHOTS && !IS_NODE_0(self) && peer_start_count < MAX_PEER_STARTS && trust[self] < DAMAGED ->
+    printf("%d starts without its snapshot\n", self);
+    peer_start_count++;
+    resign(self);
+    lost_entry_count[self] = entry_count[self];
+    entry_count[self] = 0;
+    trust[self] = DAMAGED;
+    phase[self] = ANNOUNCING
   }
 }
 
@@ -328,11 +350,22 @@ inline evaluate_quorum(processes, min_phase, uses_boots) {
     :: else
     fi
   }
+  longest_count = 0;
+  covered_count = 0;
+  for (member : 0 .. NODES) {
+    longest_count = MAX(longest_count,
+      (CONTAINS(processes, member) && trust[member] < DAMAGED -> entry_count[member] + 1 : 0))
+  }
+  for (member : 0 .. NODES) {
+    covered_count = covered_count +
+      (CONTAINS(processes, member) && lost_entry_count[member] != UNKNOWN_COUNT &&
+       GUARD(covered_log, lost_entry_count[member] < longest_count))
+  }
   has_quorum = is_valid &&
     (!CONTAINS(processes, 0) || IS_CURRENT(0, highest_id)) &&
     (!CONTAINS(processes, NODES) || IS_CURRENT(NODES, highest_id)) &&
     (IS_MAJORITY(trusted, version[self]) ||
-     IS_UNANIMOUS(nodes, version[self]) && 2 * damaged_count <= VOTERS)
+     IS_UNANIMOUS(nodes, version[self]) && 2 * (damaged_count - covered_count) <= VOTERS)
 }
 
 inline finish_peer_handshake(processes) {
@@ -359,6 +392,7 @@ inline finish_peer_handshake(processes) {
 
 inline become_trusted(process) {
   trust[process] = TRUSTED;
+  lost_entry_count[process] = UNKNOWN_COUNT;
   lossy_processes = lossy_processes & ~BIT(process)
 }
 
@@ -383,6 +417,7 @@ inline run_election(processes, is_won) {
   :: has_quorum && is_won ->
      CHECK(one_leader_per_term, !CONTAINS(won_terms, term[self]));
      CHECK(goal_is_unreachable, !(GOAL == later_process_leads && self == NODES) &&
+                                !(GOAL == damaged_majority_elects && 2 * damaged_count > VOTERS) &&
                                 !CONTAINS(has_resumed, self));
      won_terms = won_terms | BIT(term[self]);
      for (member : 0 .. NODES) {
@@ -462,6 +497,7 @@ proctype Replica() {
        :: start_on_any_disk(1)
        :: start_on_any_disk(2)
        :: resume_boot()
+       :: lose_snapshot()
        :: FOR_ANY_PROCESS(deliver_handshake)
        :: d_step { !IS_NODE_0(self) -> merge_boots(self, sent_reserved_id, 0) }
        :: d_step { !IS_NODE_0(self) -> merge_boots(self, sent_announced_id, sent_announced_id) }

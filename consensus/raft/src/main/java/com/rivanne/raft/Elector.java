@@ -91,7 +91,7 @@ final class Elector {
     if (local.getMembership().isNewerThan(request.membership())) {
       return false;
     }
-    int logOrder = log.compareWith(request.lastIndex(), request.lastTerm());
+    int logOrder = log.getEnd().compareWith(new LogEnd(request.lastIndex(), request.lastTerm()));
     if (logOrder > 0 || (!request.preVote() && votedId != NO_VOTE && votedId != peerId)) {
       return false;
     }

@@ -24,6 +24,8 @@ final class LocalState {
   private final RaftOutput output;
   private final List<WithheldMessage> withheldMessages = new ArrayList<>();
   private final BootRegistry boots;
+  private final RaftLog log;
+  private final LogEnd lostLogEnd;
   private long term;
   private Membership membership;
   private List<Integer> peerIds;
@@ -44,10 +46,14 @@ final class LocalState {
   LocalState(
       RaftConfig config,
       HardState hardState,
+      RaftLog log,
+      LogEnd lostLogEnd,
       BootRegistry boots,
       WriteTracker writes,
       RaftOutput output) {
     this.config = config;
+    this.log = log;
+    this.lostLogEnd = lostLogEnd;
     this.boots = boots;
     this.writes = writes;
     this.output = output;
@@ -182,7 +188,8 @@ final class LocalState {
   }
 
   Attestation createAttestation() {
-    return new Attestation(trust, mayCreateGroup(), membership, boots.getVector());
+    LogEnd logEnd = trust == Trust.DAMAGED ? lostLogEnd : log.getEnd();
+    return new Attestation(trust, mayCreateGroup(), membership, boots.getVector(), logEnd);
   }
 
   void sendMessage(int receiverId, Body body) {

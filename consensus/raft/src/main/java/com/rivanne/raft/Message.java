@@ -21,7 +21,7 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    */
   public static Message createRemovalNotice(
       Membership tombstone, BootVector boots, long receiverBootId) {
-    var attestation = new Attestation(Trust.DAMAGED, false, tombstone, boots);
+    var attestation = new Attestation(Trust.DAMAGED, false, tombstone, boots, LogEnd.UNKNOWN);
     var handshake = new Handshake(false, ProcessClaim.NONE, ProcessClaim.NONE, attestation);
     return new Message(0, receiverBootId, tombstone.term(), handshake);
   }
@@ -166,7 +166,8 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * A replica's recovery state at the moment of a vote or a handshake.
    *
    * @param mayCreateGroup see {@link HardState}
+   * @param logEnd the end of the replica's log, or {@link StoredState#lostLogEnd} if it is damaged
    */
   public record Attestation(
-      Trust trust, boolean mayCreateGroup, Membership membership, BootVector boots) {}
+      Trust trust, boolean mayCreateGroup, Membership membership, BootVector boots, LogEnd logEnd) {}
 }

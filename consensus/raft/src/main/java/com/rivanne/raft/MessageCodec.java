@@ -215,6 +215,8 @@ public final class MessageCodec {
     writer.writeBoolean(attestation.mayCreateGroup());
     attestation.membership().writeTo(writer);
     attestation.boots().writeTo(writer);
+    writer.writeVarLong(attestation.logEnd().index());
+    writer.writeVarLong(attestation.logEnd().term());
   }
 
   private static Attestation readAttestation(ByteReader reader) {
@@ -222,6 +224,7 @@ public final class MessageCodec {
         reader.readEnum(TRUST_LEVELS),
         reader.readBoolean(),
         Membership.readFrom(reader),
-        BootVector.readFrom(reader));
+        BootVector.readFrom(reader),
+        new LogEnd(reader.readVarLong(), reader.readVarLong()));
   }
 }

@@ -64,12 +64,8 @@ final class RaftLog {
     return index >= baseIndex && index <= getLastIndex() && getTerm(index) == term;
   }
 
-  /**
-   * Returns a positive number if this log is more up to date than one with the given last entry.
-   */
-  int compareWith(long lastIndex, long lastTerm) {
-    int termOrder = Long.compare(getLastTerm(), lastTerm);
-    return termOrder != 0 ? termOrder : Long.compare(getLastIndex(), lastIndex);
+  LogEnd getEnd() {
+    return new LogEnd(getLastIndex(), getLastTerm());
   }
 
   /** Returns the size of the entries in {@code (afterIndex, throughIndex]}. */

@@ -11,13 +11,25 @@ import java.util.List;
  * @param firstIndex the index of the first of {@code entries}; ignored if there are none
  * @param entries every stored entry, including those that the snapshot covers, since they show
  *     whether the later ones continue the snapshot
+ * @param lostLogEnd if the only damage is a lost snapshot, at least the end of the stored log,
+ *     which is unusable without it; otherwise {@link LogEnd#UNKNOWN}
  */
 public record StoredState(
     HardState hardState,
     long snapshotIndex,
     long snapshotTerm,
     long firstIndex,
-    List<Entry> entries) {
+    List<Entry> entries,
+    LogEnd lostLogEnd) {
+
+  public StoredState(
+      HardState hardState,
+      long snapshotIndex,
+      long snapshotTerm,
+      long firstIndex,
+      List<Entry> entries) {
+    this(hardState, snapshotIndex, snapshotTerm, firstIndex, entries, LogEnd.UNKNOWN);
+  }
 
   /** Returns a state with neither a snapshot nor entries. */
   public static StoredState createEmpty(HardState hardState) {

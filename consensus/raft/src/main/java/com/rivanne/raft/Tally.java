@@ -13,6 +13,10 @@ import java.util.stream.Stream;
  * <p>Answers are combined only if each names the boots that gave the others. Each was then given
  * after all those boots had started, so none comes from a boot that another answer knows to be
  * dead, and the damaged replicas among them were damaged at the same time.
+ *
+ * <p>A replica that has lost only its snapshot does not count as damaged beside an undamaged one
+ * whose log is as up to date as the lost one. Its term is intact, and with its log it would have
+ * granted every vote that the other grants.
  */
 final class Tally {
   private record Answer(int nodeId, Attestation attestation) {
@@ -24,6 +28,11 @@ final class Tally {
 
     long getBootId(int id) {
       return attestation.boots().getAnnouncedId(id);
+    }
+
+    boolean coversLogOf(Answer damaged) {
+      return !hasTrust(Trust.DAMAGED)
+          && attestation.logEnd().compareWith(damaged.attestation.logEnd()) >= 0;
     }
 
     boolean hasTrust(Trust trust) {
@@ -84,6 +93,7 @@ final class Tally {
     long damagedCount =
         answers.stream()
             .filter(answer -> answer.hasTrust(Trust.DAMAGED) && membership.isVoter(answer.nodeId))
+            .filter(damaged -> answers.stream().noneMatch(other -> other.coversLogOf(damaged)))
             .count();
     return 2 * damagedCount > membership.getMinVoterCount();
   }

@@ -21,7 +21,7 @@ class MessageCodecTest {
             List.of(
                 new BootVector.NodeBoots(0, Long.MAX_VALUE, 0),
                 new BootVector.NodeBoots(200, 8, 7)));
-    var attestation = new Attestation(Trust.DAMAGED, true, membership, boots);
+    var attestation = new Attestation(Trust.DAMAGED, true, membership, boots, new LogEnd(Long.MAX_VALUE, 31));
     List<Entry> entries =
         List.of(
             new Entry(2, EntryType.NO_OP, new byte[0]),

@@ -35,6 +35,7 @@ final class RandomizedGroupRun {
   private final int snapshotPercent;
   private Placement placement;
   private int commandCount;
+  private boolean losesSnapshots;
   int damageCount;
   int installedSnapshotCount;
 
@@ -56,6 +57,20 @@ final class RandomizedGroupRun {
   }
 
   void run() {
+    runFaults();
+    checkProgressAfterHealing();
+  }
+
+  /**
+   * Any number of snapshots is lost, and no disk is rolled back. That may halt the group, so only
+   * safety is checked.
+   */
+  void runWithLostSnapshots() {
+    losesSnapshots = true;
+    runFaults();
+  }
+
+  private void runFaults() {
     List<TestNode> processes = group.getProcesses();
     for (int tick = 0; tick < TICK_COUNT; tick++) {
       for (int step = 0; step < 3 * size; step++) {
@@ -65,7 +80,6 @@ final class RandomizedGroupRun {
         }
       }
     }
-    checkProgressAfterHealing();
   }
 
   /** Runs two processes of one node, which counts as a damaged disk throughout. */
@@ -190,6 +204,8 @@ final class RandomizedGroupRun {
       }
     } else if (drawPercent(nodeFaultPercent) && random.nextBoolean()) {
       node.resumeProcess();
+    } else if (losesSnapshots && drawPercent(nodeFaultPercent)) {
+      node.restartFrom(node.disk.copyStateWithoutSnapshot());
     }
   }
 
@@ -208,7 +224,7 @@ final class RandomizedGroupRun {
     }
     damagedIds.set(node.id);
     damageCount++;
-    switch (random.nextInt(5)) {
+    switch (random.nextInt(losesSnapshots ? 3 : 5)) {
       case 0 -> node.restartFormatted();
       case 1, 2 -> node.restartEmpty();
       default -> node.restartFrom(pickOne(backups.get(node.id)));

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorruptionRepairTest {
   private static final String VALUES_PATH = "shard-0/files/" + ListMachine.FILE_NAME;
@@ -169,7 +168,6 @@ class CorruptionRepairTest {
   }
 
   @Test
-  @ExpectedToFail("A lost snapshot costs the vote; see journal/bugs/storage/lost-snapshot-vote.md")
   void shouldElectALeaderWithOneSnapshotCorruptAndAnotherDiskEmpty() {
     stopAllNodes();
     cluster.disks[0].flipBit(SNAPSHOT_PATH, 20);

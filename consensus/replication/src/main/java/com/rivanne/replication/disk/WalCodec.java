@@ -5,6 +5,7 @@ import com.rivanne.codec.ByteWriter;
 import com.rivanne.raft.Entry;
 import com.rivanne.raft.EntryType;
 import com.rivanne.raft.HardState;
+import com.rivanne.raft.LogEnd;
 import com.rivanne.raft.StoredState;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.wal.RecoveredGroup;
@@ -46,7 +47,17 @@ final class WalCodec {
         snapshotIndex,
         snapshot == null ? 0 : snapshot.term(),
         entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().index(),
-        entries.stream().map(WalCodec::decodeEntry).toList());
+        entries.stream().map(WalCodec::decodeEntry).toList(),
+        isSnapshotLost && !hardState.damaged() ? findLogEnd(group, hardState) : LogEnd.UNKNOWN);
+  }
+
+  /** The stored term bounds that of a snapshot whose last entry the log does not have. */
+  private static LogEnd findLogEnd(RecoveredGroup group, HardState hardState) {
+    long snapshotIndex = Math.max(group.getResetIndex(), group.getSnapshotIndex());
+    List<WalEntry> entries = group.getEntries();
+    return entries.isEmpty() || entries.getLast().index() < snapshotIndex
+        ? new LogEnd(snapshotIndex, hardState.term())
+        : new LogEnd(entries.getLast().index(), entries.getLast().term());
   }
 
   /** Returns whether the log relies on a later snapshot than the one at {@code snapshotIndex}. */
