@@ -33,3 +33,4 @@
 - [An intact log was set aside after a failed sync and a later power loss](unsynced-segment-length.md)
 - [A payload read as a WAL batch header](wal-payload-as-header.md)
 - [A log with syncs of 50 ms could not follow the burst](batch-limits-a-slow-log.md)
+- [A node exited on a quota or a lack of inodes](quota-and-inodes.md)

@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class SpaceRetry {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRetry.class);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int ENOSPC = 28;
+  private static final int EDQUOT = 122;
   // More than the largest single write and its metadata.
   private static final long MIN_USABLE_BYTES = 8 << 20;
 
@@ -83,8 +85,16 @@ public final class SpaceRetry {
     return true;
   }
 
-  /** Java exposes ENOSPC only as translated text, so this measures the space instead. */
+  /**
+   * Java exposes ENOSPC and EDQUOT only as the C library's translated text. A file system can also
+   * report its lack of space as another error, which the measured space then shows.
+   */
   static boolean isOutOfSpace(IOException failure, File directory) {
+    String reason =
+        failure instanceof FileSystemException named ? named.getReason() : failure.getMessage();
+    if (Libc.describeError(ENOSPC).equals(reason) || Libc.describeError(EDQUOT).equals(reason)) {
+      return true;
+    }
     // Subclasses, such as NoSuchFileException, name other causes.
     boolean isUnclassified =
         failure.getClass() == IOException.class || failure.getClass() == FileSystemException.class;

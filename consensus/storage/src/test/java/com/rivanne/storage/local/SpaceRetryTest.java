@@ -2,15 +2,22 @@ package com.rivanne.storage.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpaceRetryTest {
   private static final long TOTAL_BYTES = 1L << 30;
@@ -20,6 +27,25 @@ class SpaceRetryTest {
     var failure = new IOException("Kein Speicherplatz mehr");
 
     assertThat(SpaceRetry.isOutOfSpace(failure, createDirectory(TOTAL_BYTES, 0))).isTrue();
+  }
+
+  @Test
+  void shouldDetectTheKernelsErrorAlthoughSpaceAppearsFree() throws IOException {
+    try (FileChannel device = FileChannel.open(Path.of("/dev/full"), StandardOpenOption.WRITE)) {
+      IOException failure = catchIOException(() -> device.write(ByteBuffer.allocate(1)));
+
+      assertThat(SpaceRetry.isOutOfSpace(failure, createDirectory(TOTAL_BYTES, TOTAL_BYTES)))
+          .isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {28, 122})
+  void shouldDetectALackOfInodesAndAnExceededQuota(int errorNumber) {
+    var failure = new FileSystemException("snapshot", null, Libc.describeError(errorNumber));
+
+    assertThat(SpaceRetry.isOutOfSpace(failure, createDirectory(TOTAL_BYTES, TOTAL_BYTES)))
+        .isTrue();
   }
 
   @Test
