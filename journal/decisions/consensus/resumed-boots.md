@@ -26,4 +26,4 @@ as `resume_boot`, and finds two leaders in a term if it is taken on an old disk.
 ## Not built
 
 A reboot beside a dead replica still waits. The leader could exclude a dead voter, so that either survivor can recover from the other. That trades one outage for
-another: if the excluded replica was only cut off and a second one then fails, two running replicas wait, and `trust` cannot help. It has no model yet.
+another: if the excluded replica was only cut off and a second one then fails, two running replicas wait, and `trust` cannot help. Its [model](unattended-recovery.md#option-3-the-leader-removes-the-dead-voter) confirms that.

@@ -6,7 +6,7 @@ Of three replicas, A is down and B restarts. B's disk may be an old copy, and C 
 A and B committed. So the group waits for A, for an empty replacement of A, or for `trust`. After
 10 s the whole venue is busy. Is there an automatic way out that risks nothing?
 
-Two were modelled, in `testing/models/proposals/`. Neither was built. This prints the counterexamples:
+Three were modelled, in `testing/models/proposals/`. None was built. This prints the counterexamples:
 
 ```sh
 testing/models/check --full --trace proposals/
@@ -61,7 +61,28 @@ availability too, by reasoning and not from the model: if A was only cut off and
 releases B, two trusted replicas must wait where today they continue. Nor does the promise help when
 A and B fail together.
 
+## Option 3: the leader removes the dead voter
+
+A membership change needs no new rule, and `trust` cannot undo it as it could a promise. With two voters, every quorum has both, so either recovers from the other.
+`membership.pml` with `MIN_VOTERS=2` shows that this is safe, and `demotion.pml` shows when the group serves:
+
+| Faults | Today | With the removal |
+|---|---|---|
+| A stays down, and B reboots after the removal | Waits | Serves |
+| A stays down, and B reboots before it | Waits | Waits |
+| A stops or is cut off, B fails after the removal, and A returns | Serves | Waits, and `trust` cannot help |
+
+`RestartBesideDeadReplicaTest` shows the first and the last row on the real code. So the removal is no net gain:
+
+- It breaks the promise that a connected majority of intact replicas makes progress, for faults that need no reboot, such as a partition that moves from one node to another. If B is gone for good, only `recover` helps, which closes the venue.
+- It does not end the wait that it is meant for. A power failure that kills one machine and reboots another leaves no time for a removal, and neither does the expected-to-fail test.
+  There, no rule can help: B and C see the same as if A and B had committed in a term that C never heard of, and B's disk had then been rolled back.
+- `drain` of the dead node already gives the first row, with a third copy and without the last row.
+
+Not modelled: a stopping node hands its sync record to its peers, so that a *planned* reboot resumes. It would have to delete its own record, or a backup taken while it was stopped could be accepted after a later run.
+A plain restart would then need the peer that holds the record.
+
 ## Decision
 
 The group waits. An empty replacement of A already ends the wait without any assertion, so
-automation belongs in whatever starts nodes. Option 2 is the one to revisit if that is too slow.
+automation belongs in whatever starts nodes. Option 3 is the one to revisit if that is too slow.

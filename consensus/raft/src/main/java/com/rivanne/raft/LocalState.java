@@ -11,8 +11,8 @@ import java.util.List;
 /**
  * The hard state and the trust of a replica, and the only sender of its messages.
  *
- * <p>Invariant: no message leaves before the term is durable, no vote or acknowledgement
- * before the membership is, and no handshake before the boot vector is.
+ * <p>Invariant: no message leaves before the term is durable, no vote or acknowledgement before the
+ * membership is, and no handshake before the boot vector is.
  */
 final class LocalState {
   private static final int MAX_WITHHELD_MESSAGES = 64;

@@ -169,5 +169,9 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * @param logEnd the end of the replica's log, or {@link StoredState#lostLogEnd} if it is damaged
    */
   public record Attestation(
-      Trust trust, boolean mayCreateGroup, Membership membership, BootVector boots, LogEnd logEnd) {}
+      Trust trust,
+      boolean mayCreateGroup,
+      Membership membership,
+      BootVector boots,
+      LogEnd logEnd) {}
 }

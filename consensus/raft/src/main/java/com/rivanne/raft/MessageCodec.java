@@ -168,9 +168,7 @@ public final class MessageCodec {
       case VOTE -> new Vote(reader.readBoolean(), readAttestation(reader));
       case HANDSHAKE ->
           new Handshake(
-              reader.readBoolean(),
-              readClaim(reader), readClaim(reader),
-              readAttestation(reader));
+              reader.readBoolean(), readClaim(reader), readClaim(reader), readAttestation(reader));
       default -> throw new MalformedDataException("unknown Raft message type " + typeCode);
     };
   }

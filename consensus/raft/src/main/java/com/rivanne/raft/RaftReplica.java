@@ -33,7 +33,11 @@ public final class RaftReplica {
    * @param random the source of the boot ID's nonce, so its sequence must differ between starts
    */
   public RaftReplica(
-      RaftConfig config, ProcessArbiter arbiter, StoredState stored, RandomGenerator random, RaftOutput output) {
+      RaftConfig config,
+      ProcessArbiter arbiter,
+      StoredState stored,
+      RandomGenerator random,
+      RaftOutput output) {
     log = new RaftLog(stored);
     writes = new WriteTracker(log, output);
     boolean hasGap =

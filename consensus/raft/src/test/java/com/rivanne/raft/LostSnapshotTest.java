@@ -57,8 +57,7 @@ class LostSnapshotTest {
         .parallel()
         .forEach(
             seed ->
-                assertThatCode(
-                        new RandomizedGroupRun(size, spareCount, seed)::runWithLostSnapshots)
+                assertThatCode(new RandomizedGroupRun(size, spareCount, seed)::runWithLostSnapshots)
                     .as("seed %d", seed)
                     .doesNotThrowAnyException());
   }

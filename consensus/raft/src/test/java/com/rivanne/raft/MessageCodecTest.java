@@ -21,7 +21,8 @@ class MessageCodecTest {
             List.of(
                 new BootVector.NodeBoots(0, Long.MAX_VALUE, 0),
                 new BootVector.NodeBoots(200, 8, 7)));
-    var attestation = new Attestation(Trust.DAMAGED, true, membership, boots, new LogEnd(Long.MAX_VALUE, 31));
+    var attestation =
+        new Attestation(Trust.DAMAGED, true, membership, boots, new LogEnd(Long.MAX_VALUE, 31));
     List<Entry> entries =
         List.of(
             new Entry(2, EntryType.NO_OP, new byte[0]),
@@ -39,7 +40,11 @@ class MessageCodecTest {
             new Message.TermNotice(),
             new Message.VoteRequest(true, 15, 16, membership, boots),
             new Message.Vote(false, attestation),
-            new Message.Handshake(true, new Message.ProcessClaim(17, 23, Long.MAX_VALUE), new Message.ProcessClaim(-5, 17, 29), attestation))
+            new Message.Handshake(
+                true,
+                new Message.ProcessClaim(17, 23, Long.MAX_VALUE),
+                new Message.ProcessClaim(-5, 17, 29),
+                attestation))
         .map(body -> new Message(Long.MAX_VALUE, 18, 300, body));
   }
 

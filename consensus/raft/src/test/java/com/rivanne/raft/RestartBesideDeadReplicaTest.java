@@ -2,6 +2,7 @@ package com.rivanne.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +89,27 @@ class RestartBesideDeadReplicaTest {
   }
 
   @Test
+  void shouldElectALeaderAfterARebootOnceTheDeadVoterIsRemoved() {
+    removeDeadVoter();
+
+    group.getNode(1).restartProcess();
+    group.runUntilStable();
+
+    assertThat(group.getLeaderIds()).hasSize(1);
+  }
+
+  @Test
+  void shouldNotElectALeaderWithTheVoteOfARemovedVoter() {
+    removeDeadVoter();
+
+    group.getNode(1).crashProcess();
+    group.getNode(2).resumeProcess();
+    group.runUntilStable();
+
+    assertThat(group.getLeaderIds()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       "A rebooted machine may have an old disk; see journal/decisions/consensus/resumed-boots.md")
   void shouldElectALeaderWithOneReplicaDownAndAnotherRebooted() {
@@ -97,5 +119,11 @@ class RestartBesideDeadReplicaTest {
     group.runUntilStable();
 
     assertThat(group.getLeaderIds()).hasSize(1);
+  }
+
+  private void removeDeadVoter() {
+    group.getNode(2).crashProcess();
+    group.getReplica(0).requestPlacement(new Placement(1, List.of(0, 1)));
+    group.runUntil(() -> !group.getReplica(1).getMembership().isMember(2));
   }
 }

@@ -90,7 +90,11 @@ final class HostedReplica implements ApplyScheduler.Applier {
     }
     raft =
         new RaftReplica(
-            createRaftConfig(context), context.arbiter(), stored.raftState(), context.loop().getRandom(), effects);
+            createRaftConfig(context),
+            context.arbiter(),
+            stored.raftState(),
+            context.loop().getRandom(),
+            effects);
     lifecycle = new StateMachineLifecycle(binding, stored, raft, this::requestFlush);
     snapshotRequests = new SnapshotRequests(binding, lifecycle);
     compatibility = new CompatibilityMonitor(binding, groupId, raft, lifecycle);
