@@ -29,3 +29,4 @@
 - [Large orders waited for a count although half of the limit was free](grant-surplus-lowered-the-caps.md)
 - [An uneven assignment of loops outlasted every stall](frozen-loop-assignment.md)
 - [A stalled loop stopped a hot shard on another loop](stalled-loop-stops-hot-shard.md)
+- [One order's fills blocked their event loop](sweeps-did-not-yield.md) (partly open)

@@ -92,4 +92,4 @@ None of them found a bug in the shard. Eleven mutants show that these checks can
 - `record` sets no ranges, because reports do not show when a volatility auction starts. The simulation accepts any reference price that an uncross can have had; only the naive venue knows it exactly.
 - `audit` recomputes auction fills as any others. Closing prices are compared with the fills only in an archive.
 - Time without a leader counts, so an auction can end soon after an outage or a restore, before firms have reconnected.
-- Pricing one book does not yield. It takes time in proportion to the crossed levels.
+- Pricing one book did not yield. It [does now](../../bugs/matching/sweeps-did-not-yield.md), except for an indication.

@@ -62,6 +62,10 @@ public final class EventRecorder {
     return lastSequence;
   }
 
+  boolean isOrderInProgress() {
+    return orderInProgress;
+  }
+
   long getFillCount() {
     return event.fillCount;
   }
@@ -84,8 +88,11 @@ public final class EventRecorder {
   }
 
   void advanceTime(long timeUs) {
-    checkOrderInProgress(false);
-    event.timeUs = Math.max(event.timeUs, timeUs);
+    // The entry of a suspended order repeats its time.
+    if (timeUs > event.timeUs) {
+      checkOrderInProgress(false);
+      event.timeUs = timeUs;
+    }
     if (gaps.hasPendingRange() && timeUs != Timestamps.NONE) {
       skipRange(
           gaps.pendingRange() == PendingRange.CLOCK

@@ -35,6 +35,7 @@ public final class HistoryReader {
   private final HistoryKeys keys;
   private final EventRecorder recorder;
   private final HistoryDays days;
+  private final List<Runnable> waitingReads = new ArrayList<>();
 
   // A query without an instrument looks one ID up on each, which one search serves.
   private @Nullable SharedSearch sharedSearch;
@@ -58,6 +59,24 @@ public final class HistoryReader {
     this.keys = keys;
     this.recorder = recorder;
     this.days = days;
+  }
+
+  /**
+   * Runs {@code read} at once, or after the order that is suspended between two fills. Such an
+   * order is neither in its book nor ended, and its last level is not published.
+   */
+  public void runBetweenOrders(Runnable read) {
+    if (recorder.isOrderInProgress()) {
+      waitingReads.add(read);
+    } else {
+      read.run();
+    }
+  }
+
+  /** Queues the reads that have waited. Call when a suspended order has ended. */
+  public void resumeReads() {
+    waitingReads.forEach(read -> workers.runOnLoop(() -> runBetweenOrders(read)));
+    waitingReads.clear();
   }
 
   /** Finds an ID's first result from {@code day} on, else its latest unarchived one, or null. */
@@ -185,14 +204,17 @@ public final class HistoryReader {
     if (lookup.unindexed() == null && candidates.isEmpty()) {
       sendResult.run();
     } else {
-      workers.runTask(
-          workers.queryWorker,
+      runQuery(
           () -> lookup.searchAll(ReadMode.BLOCKING),
           () -> {
             sharedSearch = null;
             sendResult.run();
           });
     }
+  }
+
+  private void runQuery(Runnable search, Runnable onDone) {
+    workers.runTask(workers.queryWorker, search, () -> runBetweenOrders(onDone));
   }
 
   private SharedSearch getSharedSearch(int firm, ClientOrderId id, DayEnds dayEnds) {
@@ -234,8 +256,7 @@ public final class HistoryReader {
         .filter(sequence -> recorder.getBlockNumber(sequence) >= log.getFirstBlockNumber())
         .sorted()
         .forEachOrdered(sequence -> search.addOrder(sequence, getBlockNumber(sequence), log));
-    workers.runTask(
-        workers.queryWorker,
+    runQuery(
         search::searchBlocks,
         () -> callback.accept(orderId -> search.getTimeUs(OrderIds.getReportSequence(orderId))));
   }
@@ -262,8 +283,7 @@ public final class HistoryReader {
     BlockRange firstBlocks =
         log.captureRange(getBlockNumber(orderSequence), KeyIndex.UNLISTED_ORDER_BLOCK_COUNT);
     SearchStep step = new SearchStep(search, endBlock, config.maxWorkerScanBlockCount());
-    workers.runTask(
-        workers.queryWorker,
+    runQuery(
         () -> {
           boolean over = laterBlocks.searchAll(step);
           for (long block = firstBlocks.getEndBlock() - 1;

@@ -46,6 +46,18 @@ abstract sealed class Admission permits RequestAdmission, LegacyRequestAdmission
   abstract boolean applyRequest(RequestRecord record, ResultListener results);
 
   /**
+   * Continues the engine's suspended order, whose ID is used by now, in place of {@link
+   * #applyRequest}. Returns false if the call must be repeated.
+   */
+  boolean resumeOrder(RequestRecord record, ResultListener results) {
+    boolean decided = engine.resumeOrder(record.getRequest(), results);
+    if (decided) {
+      streams.advanceStream(record);
+    }
+    return decided;
+  }
+
+  /**
    * Returns whether the rejection of {@code request} belongs in the table of premature requests.
    */
   abstract boolean isPremature(OrderRequest request);

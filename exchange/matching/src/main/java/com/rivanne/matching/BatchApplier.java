@@ -67,6 +67,9 @@ final class BatchApplier {
       requests.startVerdicts(verdicts);
     }
     ByteReader records = remainingRecords == null ? entry : remainingRecords;
+    if (shard.engine.hasSuspendedOrder() && !resumeOrder(records, admission, window, results)) {
+      return false;
+    }
     boolean finished =
         (hasRows && !resumed)
             ? applyRows(entry, admission, window, results)
@@ -77,6 +80,19 @@ final class BatchApplier {
     requests.finishEntry();
     resumeOffset = NOT_SUSPENDED;
     remainingRecords = null;
+    return true;
+  }
+
+  private boolean resumeOrder(
+      ByteReader records, Admission admission, RecordWindow window, ResultListener results) {
+    records.setPosition(resumeOffset);
+    window.truncate(0);
+    window.appendRecords(records, 1);
+    if (!admission.resumeOrder(window.getRecord(0), results)) {
+      return false;
+    }
+    requests.finishRequest(window.getRequests()[0]);
+    resumeOffset = window.getEndOffset(0);
     return true;
   }
 

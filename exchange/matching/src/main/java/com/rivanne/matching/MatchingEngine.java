@@ -17,10 +17,14 @@ import com.rivanne.protocol.Side;
 import com.rivanne.protocol.TimeInForce;
 import com.rivanne.settlement.ShardEpochs;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The matching rules: decides an admitted request, changes the book, and records the outcome in the
  * history and the open epoch. Owned by the shard's event loop.
+ *
+ * <p>An accepted order passes through steps, of which each calls the next. One that exhausts the
+ * {@link OrderWorkBudget} suspends the entry, and {@link #resumeOrder} continues it.
  */
 final class MatchingEngine {
   private final Markets markets;
@@ -42,6 +46,7 @@ final class MatchingEngine {
   private final OrderValuer valuer;
   private final CreditChecker creditChecker;
   private final ScanLimiter scanLimiter = new ScanLimiter();
+  private final OrderWorkBudget budget = new OrderWorkBudget();
   private boolean scanLimitEnabled;
   private boolean followsInterruptedTrades;
 
@@ -50,6 +55,15 @@ final class MatchingEngine {
   // Whether a price band applies to the current request.
   private boolean banded;
   private boolean refused;
+  private @Nullable OrderStep suspendedStep;
+
+  /**
+   * The rest of a suspended order. It must not keep the request, whose object the loop's other
+   * shards overwrite.
+   */
+  private interface OrderStep {
+    boolean runStep(OrderRequest request, ResultListener results);
+  }
 
   MatchingEngine(Markets markets, ShardHistory history, ShardEpochs epochs, OrderQueries queries) {
     this.markets = markets;
@@ -87,6 +101,10 @@ final class MatchingEngine {
   /** Call before the requests of an entry, during which the open day cannot change. */
   void startRequests() {
     openDay = history.getDays().getOpenDay();
+  }
+
+  OrderWorkBudget getBudget() {
+    return budget;
   }
 
   ScanLimiter getScanLimiter() {
@@ -131,7 +149,7 @@ final class MatchingEngine {
    * @param senderSessionId the session that will own a resting order, or {@link
    *     OrderStore#NO_SESSION}
    * @return false if the call must be repeated, because the result depends on a pending read of the
-   *     history or a mass cancel is unfinished
+   *     history or a mass cancel is unfinished, or if {@link #hasSuspendedOrder}
    */
   boolean decideRequest(OrderRequest request, long senderSessionId, ResultListener results) {
     sessionId = senderSessionId;
@@ -152,6 +170,25 @@ final class MatchingEngine {
         && book.getLevelChangeCount() == levelChangeCount) {
       scanLimiter.limitFirm(request.getFirm(), epochs.getOpenEpoch());
     }
+    return decided;
+  }
+
+  boolean hasSuspendedOrder() {
+    return suspendedStep != null;
+  }
+
+  /** Continues the suspended order of {@code request}. Returns false if it is suspended again. */
+  boolean resumeOrder(OrderRequest request, ResultListener results) {
+    if (history.suspendIfBacklogged()) {
+      return false;
+    }
+    OrderStep step = Objects.requireNonNull(suspendedStep);
+    suspendedStep = null;
+    orders.setHandlesPinned(false);
+    budget.startStep();
+    boolean decided = step.runStep(request, results);
+    // Its scan does not count toward the limit, because the order changes the book.
+    preview.takeScanDepth();
     return decided;
   }
 
@@ -189,8 +226,7 @@ final class MatchingEngine {
       }
     }
     if (action == Action.NEW) {
-      enterOrder(request, book, results);
-      return true;
+      return enterOrder(request, book, results);
     }
 
     int order = markets.findOriginalOrder(request);
@@ -210,7 +246,7 @@ final class MatchingEngine {
     } else if (action == Action.CANCEL) {
       cancelOrder(request, order, results);
     } else {
-      replaceOrder(request, book, order, results);
+      return replaceOrder(request, book, order, results);
     }
     return true;
   }
@@ -221,32 +257,47 @@ final class MatchingEngine {
     return controls.checkOrder(request, book, band);
   }
 
-  private void enterOrder(OrderRequest request, OrderBook book, ResultListener results) {
+  private boolean enterOrder(OrderRequest request, OrderBook book, ResultListener results) {
     if (violatesPostOnly(request, book)) {
       rejectRequest(request, Reason.POST_ONLY_WOULD_TRADE, results);
-      return;
+      return true;
     }
     if ((request.canRest() || book.isCollecting())
         && !markets.hasCapacity(request.getFirm())
         && !preview.canFill(request, book)) {
       rejectRequest(request, Reason.BOOK_FULL, results);
-      return;
+      return true;
     }
     if (!admitCredit(request, book, request.getQuantity(), OrderStore.NONE, results)) {
-      return;
+      return true;
     }
-    controls.acceptOrder(request, book);
-    long orderId;
+    budget.startOrder();
+    return acceptOrder(request, book, results);
+  }
+
+  private boolean acceptOrder(OrderRequest request, OrderBook book, ResultListener results) {
+    if (!controls.acceptOrder(request, book, budget)) {
+      return suspendOrder((resumed, listener) -> acceptOrder(resumed, book, listener));
+    }
     if (request.isFillOrKill() && !preview.canFill(request, book)) {
-      orderId = recorder.beginOrder(request);
+      long orderId = recorder.beginOrder(request);
       finishOrder(request, false, false, false);
-    } else {
-      long preventedQuantity =
-          selfTradeGuard.preventSelfTrades(book, request, request.getQuantity());
-      orderId = recorder.beginOrder(request);
-      executeOrder(request, book, orderId, request.getQuantity(), preventedQuantity);
+      sendResult(results, Reason.NONE, orderId);
+      return true;
     }
-    sendResult(results, Reason.NONE, orderId);
+    long preventedQuantity = selfTradeGuard.findSelfTrades(book, request, request.getQuantity());
+    return beginOrder(request, book, preventedQuantity, results);
+  }
+
+  private boolean beginOrder(
+      OrderRequest request, OrderBook book, long preventedQuantity, ResultListener results) {
+    if (!selfTradeGuard.cancelOwnOrders(budget)) {
+      return suspendOrder(
+          (resumed, listener) -> beginOrder(resumed, book, preventedQuantity, listener));
+    }
+    long orderId = recorder.beginOrder(request);
+    long quantity = request.getQuantity() - preventedQuantity;
+    return executeOrder(request, book, orderId, quantity, preventedQuantity > 0, results);
   }
 
   private void cancelOrder(OrderRequest request, int order, ResultListener results) {
@@ -271,41 +322,72 @@ final class MatchingEngine {
     return true;
   }
 
-  private void replaceOrder(
+  private boolean replaceOrder(
       OrderRequest request, OrderBook book, int order, ResultListener results) {
-    long filledQuantity = orders.getFilledQuantity(order);
-    long remainingQuantity = Math.max(0, request.getQuantity() - filledQuantity);
+    long quantity = getReplacedOpenQuantity(request, order);
     if (request.getSide() != orders.getSide(order)) {
       rejectRequest(request, Reason.SIDE_MISMATCH, results);
-      return;
+      return true;
     }
-    if (remainingQuantity > 0 && violatesPostOnly(request, book)) {
+    if (quantity > 0 && violatesPostOnly(request, book)) {
       rejectRequest(request, Reason.POST_ONLY_WOULD_TRADE, results);
-      return;
+      return true;
+    }
+    if (!keepsPriority(request, order) && !admitCredit(request, book, quantity, order, results)) {
+      return true;
+    }
+    budget.startOrder();
+    return acceptReplace(request, book, order, results);
+  }
+
+  private boolean acceptReplace(
+      OrderRequest request, OrderBook book, int order, ResultListener results) {
+    if (!controls.acceptOrder(request, book, budget)) {
+      return suspendOrder((resumed, listener) -> acceptReplace(resumed, book, order, listener));
+    }
+    long preventedQuantity =
+        selfTradeGuard.findSelfTrades(book, request, getReplacedOpenQuantity(request, order));
+    return beginReplace(request, book, order, preventedQuantity, results);
+  }
+
+  private boolean beginReplace(
+      OrderRequest request,
+      OrderBook book,
+      int order,
+      long preventedQuantity,
+      ResultListener results) {
+    if (!selfTradeGuard.cancelOwnOrders(budget)) {
+      return suspendOrder(
+          (resumed, listener) -> beginReplace(resumed, book, order, preventedQuantity, listener));
     }
     long orderId = orders.getOrderId(order);
-    long reduction = orders.getQuantity(order) - request.getQuantity();
-    boolean keepsPriority =
-        remainingQuantity > 0 && reduction >= 0 && request.getPrice() == orders.getPrice(order);
-    if (!keepsPriority && !admitCredit(request, book, remainingQuantity, order, results)) {
-      return;
-    }
-    controls.acceptOrder(request, book);
     queries.onOrderChange(orderId, request.getClientOrderId());
-    long preventedQuantity = selfTradeGuard.preventSelfTrades(book, request, remainingQuantity);
-    recorder.beginReplace(request, orderId, request.getSide(), filledQuantity);
-    if (keepsPriority) {
-      exposures.removeQuantity(order, reduction);
-      book.reduceOrder(order, reduction);
-      orders.setClientOrderId(order, request.getClientOrderId());
-      orders.setSessionId(order, sessionId);
-      recorder.finishOrder(true);
-    } else {
+    recorder.beginReplace(request, orderId, request.getSide(), orders.getFilledQuantity(order));
+    if (!keepsPriority(request, order)) {
+      long quantity = getReplacedOpenQuantity(request, order) - preventedQuantity;
       exposures.removeOrder(order);
       book.cancelOrder(order);
-      executeOrder(request, book, orderId, remainingQuantity, preventedQuantity);
+      return executeOrder(request, book, orderId, quantity, preventedQuantity > 0, results);
     }
+    long reduction = orders.getQuantity(order) - request.getQuantity();
+    exposures.removeQuantity(order, reduction);
+    book.reduceOrder(order, reduction);
+    orders.setClientOrderId(order, request.getClientOrderId());
+    orders.setSessionId(order, sessionId);
+    recorder.finishOrder(true);
     sendResult(results, Reason.NONE, orderId);
+    return true;
+  }
+
+  /** Returns the open quantity that {@code replace} gives {@code order}. */
+  private long getReplacedOpenQuantity(OrderRequest replace, int order) {
+    return Math.max(0, replace.getQuantity() - orders.getFilledQuantity(order));
+  }
+
+  private boolean keepsPriority(OrderRequest replace, int order) {
+    return getReplacedOpenQuantity(replace, order) > 0
+        && replace.getQuantity() <= orders.getQuantity(order)
+        && replace.getPrice() == orders.getPrice(order);
   }
 
   /** Answers {@code request} and returns false, unless its firm's credit limits admit it. */
@@ -325,17 +407,83 @@ final class MatchingEngine {
     return reason == Reason.NONE;
   }
 
-  /** Trades up to {@code quantity}, and rests the remainder if the request's terms allow it. */
-  private void executeOrder(
-      OrderRequest request, OrderBook book, long orderId, long quantity, long preventedQuantity) {
+  /**
+   * Trades up to {@code quantity}, and rests the remainder if the request's terms allow it.
+   *
+   * @param selfTrading whether self-trade prevention cancels the remainder
+   */
+  private boolean executeOrder(
+      OrderRequest request,
+      OrderBook book,
+      long orderId,
+      long quantity,
+      boolean selfTrading,
+      ResultListener results) {
+    long remainingQuantity = matchOrder(request, book, quantity);
+    if (hasFurtherFills(request, book, remainingQuantity)) {
+      return suspendSweep(book, orderId, remainingQuantity, selfTrading);
+    }
+    boolean traded = remainingQuantity < quantity;
+    finishExecution(request, book, orderId, remainingQuantity, selfTrading, traded);
+    sendResult(results, Reason.NONE, orderId);
+    return true;
+  }
+
+  private boolean suspendSweep(OrderBook book, long orderId, long quantity, boolean selfTrading) {
+    return suspendOrder(
+        (request, _) -> continueSweep(request, book, orderId, quantity, selfTrading));
+  }
+
+  private boolean continueSweep(
+      OrderRequest request, OrderBook book, long orderId, long quantity, boolean selfTrading) {
+    long remainingQuantity = matchOrder(request, book, quantity);
+    if (hasFurtherFills(request, book, remainingQuantity)) {
+      return suspendSweep(book, orderId, remainingQuantity, selfTrading);
+    }
+    finishExecution(request, book, orderId, remainingQuantity, selfTrading, /* traded= */ true);
+    // Yields once more, so that the reads that have waited precede the next sweep.
+    history.getReader().resumeReads();
+    return suspendOrder(
+        (_, results) -> {
+          sendResult(results, Reason.NONE, orderId);
+          return true;
+        });
+  }
+
+  /** Returns the part of {@code quantity} that is not filled yet. */
+  private long matchOrder(OrderRequest request, OrderBook book, long quantity) {
+    long fillCount = book.getFillCount();
     long remainingQuantity =
-        book.matchOrder(request, preview.getLimitPrice(), quantity - preventedQuantity, trades);
+        book.matchOrder(
+            request, preview.getLimitPrice(), quantity, budget.getRemainingWork(), trades);
+    budget.spendWork(book.getFillCount() - fillCount);
+    return remainingQuantity;
+  }
+
+  private boolean hasFurtherFills(OrderRequest request, OrderBook book, long remainingQuantity) {
+    return budget.isExhausted() && remainingQuantity > 0 && preview.canTrade(request, book);
+  }
+
+  private void finishExecution(
+      OrderRequest request,
+      OrderBook book,
+      long orderId,
+      long remainingQuantity,
+      boolean selfTrading,
+      boolean traded) {
     boolean resting =
-        preventedQuantity == 0
+        !selfTrading
             && remainingQuantity > 0
             && restRemainder(request, book, orderId, remainingQuantity);
-    finishOrder(
-        request, resting, preventedQuantity > 0, remainingQuantity < quantity - preventedQuantity);
+    finishOrder(request, resting, selfTrading, traded);
+  }
+
+  /** Returns false, for the caller to return. */
+  private boolean suspendOrder(OrderStep nextStep) {
+    suspendedStep = nextStep;
+    orders.setHandlesPinned(true);
+    history.yieldApply();
+    return false;
   }
 
   /** Starts a volatility auction if a range has stopped the order. Returns whether it rests. */

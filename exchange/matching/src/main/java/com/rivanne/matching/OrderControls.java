@@ -20,6 +20,7 @@ final class OrderControls {
   private final RiskChecker riskChecker;
   private final OrderCanceller canceller;
   private final DetachedLevels staleLevels = new DetachedLevels();
+  private boolean cancellingStaleOrders;
   private boolean hasAuctionRules;
   private boolean defersCancellations;
 
@@ -60,7 +61,9 @@ final class OrderControls {
         staleLevels.detachBestLevel(book, request.getSide().getOpposite());
       }
     } else if (band != null && hasAuctionRules) {
-      cancelStaleOrders(request, book, band);
+      while (band.reachesStaleOrder(request)) {
+        cancelStaleOrder(request, book);
+      }
     }
     preview.startRequest(request, book, band);
     Reason reason = riskChecker.checkOrder(request, book);
@@ -72,13 +75,21 @@ final class OrderControls {
         : reason;
   }
 
-  /** Call once {@code request} has passed every check, and before it changes {@code book}. */
-  void acceptOrder(OrderRequest request, OrderBook book) {
-    if (!staleLevels.isEmpty()) {
-      staleLevels.restoreLevels(book);
-      cancelStaleOrders(
-          request, book, Objects.requireNonNull(markets.findBand(request.getInstrumentId())));
+  /**
+   * Call once {@code request} has passed every check, and before it changes {@code book}. Returns
+   * false if orders outside the band remain to be cancelled by the next call.
+   */
+  boolean acceptOrder(OrderRequest request, OrderBook book, OrderWorkBudget budget) {
+    if (staleLevels.isEmpty() && !cancellingStaleOrders) {
+      return true;
     }
+    staleLevels.restoreLevels(book);
+    BandGuard band = Objects.requireNonNull(markets.findBand(request.getInstrumentId()));
+    for (; !budget.isExhausted() && band.reachesStaleOrder(request); budget.spendWork(1)) {
+      cancelStaleOrder(request, book);
+    }
+    cancellingStaleOrders = band.reachesStaleOrder(request);
+    return !cancellingStaleOrders;
   }
 
   /** Call after each request, so that one which was not accepted leaves {@code book} as it was. */
@@ -112,11 +123,9 @@ final class OrderControls {
     return request.hasOriginalId() ? markets.findOriginalOrder(request) : OrderStore.NONE;
   }
 
-  /** Cancels the orders that {@code request} reaches and that a moved band has left outside. */
-  private void cancelStaleOrders(OrderRequest request, OrderBook book, BandGuard band) {
-    while (band.reachesStaleOrder(request)) {
-      canceller.cancelUnsolicited(
-          book.findBestOrder(request.getSide().getOpposite()), CancelCause.PRICE_BAND);
-    }
+  /** Cancels the first order that {@code request} reaches, which a moved band has left outside. */
+  private void cancelStaleOrder(OrderRequest request, OrderBook book) {
+    canceller.cancelUnsolicited(
+        book.findBestOrder(request.getSide().getOpposite()), CancelCause.PRICE_BAND);
   }
 }

@@ -61,7 +61,7 @@ public final class OrderQueries {
 
   /** Looks up an order by its order ID, or by the client order ID of any request that it had. */
   public void answerQuery(Query query, Callback callback) {
-    new Search(query, callback).startLookups();
+    reader.runBetweenOrders(new Search(query, callback)::startLookups);
   }
 
   /** Reads the next page of a listing. {@code term} must differ for every leader of the shard. */
@@ -75,6 +75,10 @@ public final class OrderQueries {
     if (watch != null) {
       watch.latestId.copyFrom(clientOrderId);
     }
+  }
+
+  private void deferStep(Runnable step) {
+    history.runOnLoop(() -> reader.runBetweenOrders(step));
   }
 
   /**
@@ -175,7 +179,7 @@ public final class OrderQueries {
             } else if (followsDetailSequence(decided.orderId())
                 && day > history.getDays().getArchivedDay() + 1) {
               // Deferred, because the searches of many days could overflow the stack.
-              history.runOnLoop(() -> lookUpUse(instrumentId, day - 1));
+              deferStep(() -> lookUpUse(instrumentId, day - 1));
             } else if (decided.orderId() != OrderIds.NONE) {
               lookUpOrder(decided.orderId());
             } else {
@@ -353,7 +357,7 @@ public final class OrderQueries {
     private void finishLookup() {
       pendingLookupCount--;
       if (pendingLookupCount == 0 && remainingInstrumentIds.hasNext()) {
-        history.runOnLoop(this::startNextBatch);
+        deferStep(this::startNextBatch);
       } else if (pendingLookupCount == 0) {
         // A match whose day was archived during the query may lack its time or details.
         matches.removeIf(match -> match.tradingDay() <= history.getDays().getArchivedDay());

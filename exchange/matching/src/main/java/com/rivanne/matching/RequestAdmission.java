@@ -89,8 +89,7 @@ final class RequestAdmission extends Admission {
   @Override
   boolean applyRequest(RequestRecord record, ResultListener listener) {
     OrderRequest request = record.getRequest();
-    ResultListener results =
-        retryGuard.isTracked(request) ? retryGuard.trackRequest(request, listener) : listener;
+    ResultListener results = trackRequest(request, listener);
     boolean inOrder = streams.isInOrder(record);
     Reason referenceError = markets.validateReferences(request, shardId);
     Lookup lookup = referenceError == Reason.NONE ? requests.findResult(request) : Lookup.ABSENT;
@@ -117,6 +116,15 @@ final class RequestAdmission extends Admission {
       streams.advanceStream(record);
     }
     return true;
+  }
+
+  @Override
+  boolean resumeOrder(RequestRecord record, ResultListener listener) {
+    return super.resumeOrder(record, trackRequest(record.getRequest(), listener));
+  }
+
+  private ResultListener trackRequest(OrderRequest request, ResultListener listener) {
+    return retryGuard.isTracked(request) ? retryGuard.trackRequest(request, listener) : listener;
   }
 
   /**

@@ -13,6 +13,8 @@ import org.agrona.collections.IntArrayList;
 final class SelfTradeGuard {
   private final MatchPreview preview;
   private final OrderCanceller canceller;
+  // The number of the preview's own orders, up to its last, that are still to be cancelled.
+  private int pendingOrderCount;
 
   SelfTradeGuard(MatchPreview preview, OrderCanceller canceller) {
     this.preview = preview;
@@ -20,12 +22,13 @@ final class SelfTradeGuard {
   }
 
   /**
-   * Cancels the resting orders that the mode of {@code incoming} requires.
+   * Selects the resting orders that the mode of {@code incoming} cancels, for {@link
+   * #cancelOwnOrders}.
    *
    * @param quantity the open quantity of {@code incoming}
    * @return the part of {@code quantity} that must be cancelled; the rest may trade
    */
-  long preventSelfTrades(OrderBook book, OrderRequest incoming, long quantity) {
+  long findSelfTrades(OrderBook book, OrderRequest incoming, long quantity) {
     SelfTradePrevention mode = incoming.getSelfTradePrevention();
     if (mode == SelfTradePrevention.NONE || !preview.canTrade(incoming, book)) {
       return 0;
@@ -36,10 +39,19 @@ final class SelfTradeGuard {
       return quantity;
     }
     if (mode != SelfTradePrevention.CANCEL_INCOMING) {
-      for (int index = 0; index < ownOrders.size(); index++) {
-        canceller.cancelUnsolicited(ownOrders.getInt(index), CancelCause.SELF_TRADE);
-      }
+      pendingOrderCount = ownOrders.size();
     }
     return mode == SelfTradePrevention.CANCEL_RESTING || ownOrders.isEmpty() ? 0 : unfilledQuantity;
+  }
+
+  /** Cancels the selected orders. Returns false if some remain for the next call. */
+  boolean cancelOwnOrders(OrderWorkBudget budget) {
+    for (; pendingOrderCount > 0 && !budget.isExhausted(); pendingOrderCount--) {
+      IntArrayList ownOrders = preview.getOwnOrders();
+      canceller.cancelUnsolicited(
+          ownOrders.getInt(ownOrders.size() - pendingOrderCount), CancelCause.SELF_TRADE);
+      budget.spendWork(1);
+    }
+    return pendingOrderCount == 0;
   }
 }

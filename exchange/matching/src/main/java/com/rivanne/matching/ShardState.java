@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * a pure function of the {@link ShardEntries} applied. Owned by the shard's event loop.
  */
 public final class ShardState {
+  /** See {@link #setOrderWorkPerStep}. */
+  public static final int DEFAULT_ORDER_WORK_PER_STEP = 512;
+
   private final ShardComponents shard;
   private final RequestAdmission admission;
   private final UnlistedInstruments unlistedInstruments;
@@ -77,6 +80,14 @@ public final class ShardState {
   public void setLoopResources(RecordWindow newWindow, RetryCache retryCache) {
     window = newWindow;
     shard.history.setRetryCache(retryCache);
+  }
+
+  /**
+   * Sets the number of fills and cancellations after which an incoming order yields the event loop.
+   * No result depends on it.
+   */
+  public void setOrderWorkPerStep(int work) {
+    shard.engine.getBudget().setWorkPerStep(work);
   }
 
   /** Returns the {@link ClusterVersions cluster version} whose rules apply to the next entry. */

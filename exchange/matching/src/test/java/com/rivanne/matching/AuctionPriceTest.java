@@ -88,6 +88,30 @@ class AuctionPriceTest {
   }
 
   @Test
+  void shouldYieldWhileItPricesADeepBook() {
+    int levelCount = 40_000;
+    List<Interest> orders = new ArrayList<>();
+    for (int tick = 1; tick <= levelCount; tick++) {
+      orders.add(new Interest(Side.BUY, tick * TICK_SIZE, 1));
+    }
+    orders.add(new Interest(Side.SELL, TICK_SIZE, 2));
+    TestShard shard = new TestShard();
+    collectOrders(shard, orders, Prices.NONE);
+    shard.awaitWorkers();
+    List<Integer> orderCounts = new ArrayList<>();
+    shard.setSuspensionListener(
+        () -> orderCounts.add(shard.getState().getOrders().getOrderCount()));
+
+    List<ExecutionReport> reports = endAuction(shard);
+
+    assertThat(orderCounts).as("at the yields").startsWith(levelCount + 1, levelCount + 1);
+    assertThat(reports)
+        .filteredOn(ExecutionReport::isPrimaryFill)
+        .map(ExecutionReport::getPrice)
+        .containsExactly((levelCount - 1) * TICK_SIZE, (levelCount - 1) * TICK_SIZE);
+  }
+
+  @Test
   void shouldAgreeWithTheNaiveRuleIfMarketBuysAreTooLarge() {
     SplittableRandom random = new SplittableRandom(2);
     TestShard shard = new TestShard();

@@ -186,9 +186,6 @@ class ControlsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One order's fills are applied without yielding the event loop",
-      withExceptions = AssertionError.class)
   void shouldYieldDuringTheFillsOfOneOrder() {
     submitOrders(20_000, index -> createBuy("b" + index, 1, 100));
     shard.awaitWorkers();

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A shard state with its real history on a simulated host, driven by blocking calls. */
 final class TestShard implements ReportSink {
@@ -64,6 +65,7 @@ final class TestShard implements ReportSink {
   private long sessionId;
   private int gracePeriodMs = DEFAULT_GRACE_PERIOD_MS;
   private Runnable suspensionListener = () -> {};
+  private Consumer<byte[]> entryListener = _ -> {};
 
   record Result(Reason reason, long orderId) {}
 
@@ -124,6 +126,11 @@ final class TestShard implements ReportSink {
 
   void setSuspensionListener(Runnable listener) {
     suspensionListener = listener;
+  }
+
+  /** {@code listener} gets each later entry, as a follower would. */
+  void setEntryListener(Consumer<byte[]> listener) {
+    entryListener = listener;
   }
 
   void setCacheHitProbability(double probability) {
@@ -264,6 +271,7 @@ final class TestShard implements ReportSink {
 
   /** Applies an entry to its end. */
   List<Result> applyEntry(byte[] payload) {
+    entryListener.accept(payload);
     List<Result> results = new ArrayList<>();
     while (!state.applyEntry(
         payload,

@@ -95,7 +95,8 @@ final class RecordingBooks implements FillListener, ReportSink {
   private void enterOrder(long orderId, boolean canRest) {
     OrderBook book = books[request.getInstrumentId()];
     long remainingQuantity =
-        book.matchOrder(request, request.getPrice(), request.getQuantity(), this);
+        book.matchOrder(
+            request, request.getPrice(), request.getQuantity(), Integer.MAX_VALUE, this);
     if (remainingQuantity > 0 && canRest) {
       book.addOrder(orderId, request, remainingQuantity);
     }

@@ -61,7 +61,8 @@ final class RivanneBooks extends BookSet implements FillListener {
       return;
     }
     long remainingQuantity =
-        book.matchOrder(request, request.getPrice(), request.getQuantity(), this);
+        book.matchOrder(
+            request, request.getPrice(), request.getQuantity(), Integer.MAX_VALUE, this);
     if (remainingQuantity > 0 && request.getTimeInForce() == TimeInForce.DAY) {
       book.addOrder(request.getClientOrderId().getNumber(), request, remainingQuantity);
     }

@@ -37,7 +37,9 @@ final class SettingsGenerator {
             /* minBalancedBytesPerSecond= */ balancingLoad
                 ? choices.pickOne(List.of(64, 1 << 10))
                 : Integer.MAX_VALUE,
-            /* minOffloadedRequestsPerSecond= */ balancingLoad ? 20 : Integer.MAX_VALUE);
+            /* minOffloadedRequestsPerSecond= */ balancingLoad ? 20 : Integer.MAX_VALUE,
+            // Tied to an earlier draw, so that the replicas of a shard yield at different fills.
+            /* orderWorkPerStep= */ segmentBytes == 2 << 10 ? 1 : 3);
     return new NodeSettings(replication, matching, small.ledger(), small.gateway());
   }
 }

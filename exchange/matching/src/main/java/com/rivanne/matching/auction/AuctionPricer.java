@@ -6,11 +6,13 @@ import com.rivanne.protocol.Limits;
 import com.rivanne.protocol.Prices;
 import com.rivanne.protocol.Side;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Applies the price rule of auctions to one book, in time linear in its crossed levels. Market buys
- * whose total exceeds the largest value of a fill are visited too.
+ * Applies the price rule of auctions to one book. It reads the crossed levels once, in steps if
+ * need be, and then finds a price in logarithmic time. Market buys whose total exceeds the largest
+ * value of a fill are visited too. The book must not change meanwhile.
  */
 final class AuctionPricer {
   private final OrderBook book;
@@ -33,22 +35,27 @@ final class AuctionPricer {
    */
   record Outcome(AuctionIndication indication, long maxMarketBuyQuantity) {}
 
-  private AuctionPricer(OrderBook book, long referencePrice, long marketBuyQuantity) {
+  /** {@code referencePrice} is on a tick, or {@link Prices#NONE}. */
+  AuctionPricer(OrderBook book, long referencePrice) {
     this.book = book;
     this.referencePrice = referencePrice;
-    bids = new Depth(book, Side.BUY, marketBuyQuantity);
-    offers = new Depth(book, Side.SELL, book.getMarketQuantity(Side.SELL));
+    bids = new Depth(book, Side.BUY);
+    offers = new Depth(book, Side.SELL);
+  }
+
+  /** Reads up to {@code maxCount} further levels of each side. Returns whether none is left. */
+  boolean readLevels(int maxCount) {
+    return bids.readLevels(maxCount) && offers.readLevels(maxCount);
   }
 
   /**
    * A limit buy bounds the value of its fills, but a market buy does not. So the largest market
    * buys are excluded for as long as their value at the price is too large.
-   *
-   * @param referencePrice on a tick, or {@link Prices#NONE}
    */
-  static Outcome computeOutcome(OrderBook book, long referencePrice) {
+  Outcome computeOutcome() {
+    readLevels(Integer.MAX_VALUE);
     long buyQuantity = book.getMarketQuantity(Side.BUY);
-    var outcome = new Outcome(computeIndication(book, referencePrice, buyQuantity), Long.MAX_VALUE);
+    var outcome = new Outcome(computeIndication(buyQuantity), Long.MAX_VALUE);
     while (!Limits.isValidNotional(outcome.indication().getPrice(), buyQuantity)) {
       long validQuantity = Limits.MAX_NOTIONAL / outcome.indication().getPrice();
       long[] quantities =
@@ -62,9 +69,7 @@ final class AuctionPricer {
       for (int invalidCount = quantities.length; invalidCount - keptCount > 1; ) {
         int count = (keptCount + invalidCount) / 2;
         long largest = quantities[count - 1];
-        long price =
-            new AuctionPricer(book, referencePrice, buyQuantity - sumAbove(quantities, largest))
-                .selectPrice();
+        long price = selectPrice(buyQuantity - sumAbove(quantities, largest));
         if (Limits.isValidNotional(price, largest)) {
           keptCount = count;
         } else {
@@ -73,7 +78,7 @@ final class AuctionPricer {
       }
       long maxQuantity = keptCount == 0 ? validQuantity : quantities[keptCount - 1];
       buyQuantity -= sumAbove(quantities, maxQuantity);
-      outcome = new Outcome(computeIndication(book, referencePrice, buyQuantity), maxQuantity);
+      outcome = new Outcome(computeIndication(buyQuantity), maxQuantity);
     }
     return outcome;
   }
@@ -82,9 +87,10 @@ final class AuctionPricer {
    * One round of the rule of cluster version 5. The indication still counts the buys that its price
    * excludes.
    */
-  static Outcome computeOutcomeOfVersion5(OrderBook book, long referencePrice) {
+  Outcome computeOutcomeOfVersion5() {
+    readLevels(Integer.MAX_VALUE);
     long buyQuantity = book.getMarketQuantity(Side.BUY);
-    AuctionIndication indication = computeIndication(book, referencePrice, buyQuantity);
+    AuctionIndication indication = computeIndication(buyQuantity);
     long price = indication.getPrice();
     return new Outcome(
         indication,
@@ -95,13 +101,11 @@ final class AuctionPricer {
     return Arrays.stream(quantities).filter(quantity -> quantity > maxQuantity).sum();
   }
 
-  private static AuctionIndication computeIndication(
-      OrderBook book, long referencePrice, long marketBuyQuantity) {
-    AuctionPricer pricer = new AuctionPricer(book, referencePrice, marketBuyQuantity);
-    long price = pricer.selectPrice();
+  private AuctionIndication computeIndication(long marketBuyQuantity) {
+    long price = selectPrice(marketBuyQuantity);
     if (price != Prices.NONE) {
       return AuctionIndication.createAtPrice(
-          price, pricer.bids.sumQuantity(price), pricer.offers.sumQuantity(price));
+          price, bids.sumQuantity(price), offers.sumQuantity(price));
     }
     long bid = book.getBestPrice(Side.BUY);
     long offer = book.getBestPrice(Side.SELL);
@@ -112,7 +116,8 @@ final class AuctionPricer {
         offer == Prices.NONE ? 0 : book.sumTradableQuantity(Side.BUY, offer));
   }
 
-  private long selectPrice() {
+  private long selectPrice(long marketBuyQuantity) {
+    bids.marketQuantity = marketBuyQuantity;
     rateCandidates();
     if (volume == 0) {
       // With a limit order, market orders on both sides would have given a volume.
@@ -129,23 +134,32 @@ final class AuctionPricer {
         : selectInInterval(highestBuySurplusPrice, lowestSellSurplusPrice);
   }
 
-  /** Visits the limit prices of both sides in ascending order. */
+  /**
+   * Volume rises and the surplus falls with the price until the sells reach the buys, and the
+   * reverse holds beyond. Two candidates that tie are not of one side. So only each side's two
+   * levels around that point can win.
+   */
   private void rateCandidates() {
-    long buyQuantity = bids.sumQuantity(Limits.MIN_PRICE);
-    long sellQuantity = offers.marketQuantity;
-    int bidIndex = bids.prices.size() - 1;
-    int offerIndex = 0;
-    while (bidIndex >= 0 || offerIndex < offers.prices.size()) {
-      long bid = bids.getPriceOrMax(bidIndex);
-      long offer = offers.getPriceOrMax(offerIndex);
-      if (offer <= bid) {
-        sellQuantity += offers.quantities.getLong(offerIndex++);
-      }
-      rateCandidate(Math.min(bid, offer), buyQuantity, sellQuantity);
-      if (bid <= offer) {
-        buyQuantity -= bids.quantities.getLong(bidIndex--);
+    volume = 0;
+    surplus = 0;
+    int bidCount = bids.countLevelsWhile(price -> !hasBuySurplus(price));
+    int offerCount = offers.countLevelsWhile(this::hasBuySurplus);
+    long[] prices = {
+      bids.findPrice(bidCount - 1),
+      bids.findPrice(bidCount),
+      offers.findPrice(offerCount - 1),
+      offers.findPrice(offerCount)
+    };
+    Arrays.sort(prices);
+    for (long price : prices) {
+      if (price != Prices.NONE) {
+        rateCandidate(price, bids.sumQuantity(price), offers.sumQuantity(price));
       }
     }
+  }
+
+  private boolean hasBuySurplus(long price) {
+    return bids.sumQuantity(price) > offers.sumQuantity(price);
   }
 
   private void rateCandidate(long price, long buyQuantity, long sellQuantity) {
@@ -177,38 +191,66 @@ final class AuctionPricer {
 
   /** The levels of one side that reach any opposite order, from the best on. */
   private static final class Depth {
-    final LongArrayList prices = new LongArrayList();
-    final LongArrayList quantities = new LongArrayList();
-    final long marketQuantity;
+    private final OrderBook book;
     private final Side side;
+    private final LongArrayList prices = new LongArrayList();
+    // The quantity of each level and all better ones. The shard's limits bound it.
+    private final LongArrayList totals = new LongArrayList();
+    private long marketQuantity;
+    private boolean complete;
 
-    Depth(OrderBook book, Side side, long marketQuantity) {
+    Depth(OrderBook book, Side side) {
+      this.book = book;
       this.side = side;
-      this.marketQuantity = marketQuantity;
-      boolean facesMarketOrder = book.getMarketQuantity(side.getOpposite()) > 0;
-      book.visitLevels(
-          side,
-          Prices.NONE,
-          (price, quantity) ->
-              (facesMarketOrder || book.canTrade(side, price))
-                  && prices.addLong(price)
-                  && quantities.addLong(quantity));
+      marketQuantity = book.getMarketQuantity(side);
     }
 
-    long getPriceOrMax(int index) {
-      return index >= 0 && index < prices.size() ? prices.getLong(index) : Long.MAX_VALUE;
+    boolean readLevels(int maxCount) {
+      if (!complete) {
+        boolean facesMarketOrder = book.getMarketQuantity(side.getOpposite()) > 0;
+        int initialCount = prices.size();
+        book.visitLevels(
+            side,
+            findPrice(initialCount - 1),
+            (price, quantity) ->
+                (facesMarketOrder || book.canTrade(side, price))
+                    && totals.addLong(sumLevels(prices.size()) + quantity)
+                    && prices.addLong(price)
+                    && prices.size() - initialCount < maxCount);
+        complete = prices.size() - initialCount < maxCount;
+      }
+      return complete;
     }
 
-    /** Returns the quantity that could trade at {@code price}. The shard's limits bound the sum. */
+    /** Returns {@link Prices#NONE} unless there is a level at {@code index}. */
+    long findPrice(int index) {
+      return index >= 0 && index < prices.size() ? prices.getLong(index) : Prices.NONE;
+    }
+
+    /** Returns the quantity that could trade at {@code price}. */
     long sumQuantity(long price) {
-      long sum = marketQuantity;
-      for (int index = 0; index < prices.size(); index++) {
-        long limitPrice = prices.getLong(index);
-        if (side == Side.BUY ? limitPrice >= price : limitPrice <= price) {
-          sum += quantities.getLong(index);
+      return marketQuantity
+          + sumLevels(
+              countLevelsWhile(
+                  limitPrice -> side == Side.BUY ? limitPrice >= price : limitPrice <= price));
+    }
+
+    /** {@code priceFilter} must accept the best levels up to some point, and no further one. */
+    int countLevelsWhile(LongPredicate priceFilter) {
+      int acceptedCount = 0;
+      for (int endIndex = prices.size(); acceptedCount < endIndex; ) {
+        int index = (acceptedCount + endIndex) >>> 1;
+        if (priceFilter.test(prices.getLong(index))) {
+          acceptedCount = index + 1;
+        } else {
+          endIndex = index;
         }
       }
-      return sum;
+      return acceptedCount;
+    }
+
+    private long sumLevels(int levelCount) {
+      return levelCount == 0 ? 0 : totals.getLong(levelCount - 1);
     }
   }
 }

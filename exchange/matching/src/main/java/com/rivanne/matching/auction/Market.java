@@ -119,11 +119,11 @@ public final class Market {
 
   /** Returns what the running auction would do if it ended now. */
   public AuctionIndication computeIndication() {
-    return computeOutcome().indication();
+    return createPricer().computeOutcome().indication();
   }
 
-  AuctionPricer.Outcome computeOutcome() {
-    return AuctionPricer.computeOutcome(book, prices.getReferencePrice());
+  AuctionPricer createPricer() {
+    return new AuctionPricer(book, prices.getReferencePrice());
   }
 
   /** Takes a fill, whose bust is in {@code busts}, out of the closing price. */

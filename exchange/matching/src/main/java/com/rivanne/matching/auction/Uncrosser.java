@@ -27,6 +27,8 @@ final class Uncrosser {
   private static final int WORK_PER_CANCELLATION = 4;
   private static final int WORK_PER_FILL = 8;
   private static final int WORK_PER_PRICE = 256;
+  // Each step first skips the levels of the book's window, of which there are at most this many.
+  private static final int LEVELS_PER_STEP = 16_384;
 
   private final OrderStore orders;
   private final ShardHistory history;
@@ -97,6 +99,7 @@ final class Uncrosser {
   private final class Uncross {
     private final Market market;
     private final OrderBook book;
+    private @Nullable AuctionPricer pricer;
     private @Nullable AuctionIndication result;
     private @Nullable Scan valueScan;
     private long remainingVolume;
@@ -110,12 +113,17 @@ final class Uncrosser {
 
     boolean runStep() {
       if (result == null) {
+        if (pricer == null) {
+          pricer = market.createPricer();
+        }
+        if (!pricer.readLevels(LEVELS_PER_STEP)) {
+          remainingWork = 0;
+          return false;
+        }
         remainingWork -= WORK_PER_PRICE;
         AuctionPricer.Outcome outcome =
-            hasVersion6Rules
-                ? market.computeOutcome()
-                : AuctionPricer.computeOutcomeOfVersion5(
-                    book, market.getPrices().getReferencePrice());
+            hasVersion6Rules ? pricer.computeOutcome() : pricer.computeOutcomeOfVersion5();
+        pricer = null;
         result = outcome.indication();
         remainingVolume = result.getVolume();
         valueScan = createValueScan(outcome.maxMarketBuyQuantity());

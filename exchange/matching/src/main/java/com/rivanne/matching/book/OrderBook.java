@@ -233,20 +233,28 @@ public final class OrderBook extends PriceLevels {
    * Trades up to {@code quantity} of {@code incoming} against the book, and deletes the resting
    * orders that it exhausts.
    *
+   * @param maxFillCount after this many fills, the book must not change until a call with the
+   *     remaining quantity, which also publishes a partly traded level
    * @return the quantity that was not filled
    */
   public long matchOrder(
-      OrderRequest incoming, long limitPrice, long quantity, FillListener listener) {
+      OrderRequest incoming,
+      long limitPrice,
+      long quantity,
+      long maxFillCount,
+      FillListener listener) {
+    long endFillCount = fillCount + maxFillCount;
     int restingSide = incoming.getSideCode() ^ 1;
     long minRank = toRank(restingSide, limitPrice);
     long remainingQuantity = quantity;
     for (int levelCount = 0;
-        remainingQuantity > 0 && getBestRank(restingSide) >= minRank;
+        remainingQuantity > 0 && getBestRank(restingSide) >= minRank && fillCount != endFillCount;
         levelCount++) {
       if (levelCount % SweepPreloader.MAX_LEVELS == FIRST_PRELOADED_LEVEL) {
         orders.getSweepPreloader().preloadOrders(this, restingSide, minRank, remainingQuantity);
       }
-      remainingQuantity -= fillBestLevel(incoming, restingSide, remainingQuantity, listener);
+      remainingQuantity -=
+          fillBestLevel(incoming, restingSide, remainingQuantity, endFillCount, listener);
     }
     return remainingQuantity;
   }
@@ -398,12 +406,12 @@ public final class OrderBook extends PriceLevels {
 
   /** Returns the quantity that was filled. */
   private long fillBestLevel(
-      OrderRequest incoming, int side, long maxQuantity, FillListener listener) {
+      OrderRequest incoming, int side, long maxQuantity, long endFillCount, FillListener listener) {
     long rank = getBestRank(side);
     long price = Math.abs(rank);
     int level = getBestLevel(side);
     long queue = getQueue(level);
-    long quantity = takeQuantity(level, maxQuantity);
+    long quantity = Math.min(getQuantity(level), maxQuantity);
     long unfilledQuantity = quantity;
     int order = getHead(queue);
     lastPrice = price;
@@ -422,15 +430,18 @@ public final class OrderBook extends PriceLevels {
       }
       orders.deleteOrder(order);
       order = orders.getNext(order);
-    } while (unfilledQuantity > 0);
-    publishLevel(level, rank);
+    } while (unfilledQuantity > 0 && fillCount != endFillCount);
+    long filledQuantity = takeQuantity(level, quantity - unfilledQuantity);
+    if (unfilledQuantity == 0) {
+      publishLevel(level, rank);
+    }
     if (order == NONE) {
       removeBestLevel(side, level);
     } else {
       orders.setPrevious(order, NONE);
       setQueue(side, level, toQueue(order, getTail(queue)));
     }
-    return quantity;
+    return filledQuantity;
   }
 
   private int findBestLimitOrder(int side) {

@@ -10,6 +10,7 @@ import com.rivanne.protocol.TimeInForce;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderStoreTest {
   private static final int FIRM_COUNT = 5;
@@ -94,6 +95,25 @@ class OrderStoreTest {
       orders.compactOrders(_ -> book);
       assertThat(levels.estimateHeapBytes()).isEqualTo(LevelMemory.BOOK_BYTES);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A compaction moves all of a shard's orders without yielding the event loop",
+      withExceptions = AssertionError.class)
+  void shouldMoveABoundedNumberOfOrdersInOneCall() {
+    OrderStore orders = new OrderStore(1);
+    OrderBook book = new OrderBook(orders, 1);
+    OrderRequest request = new OrderRequest().setFirm(1).setPrice(1).setQuantity(1);
+    for (int id = 1; id <= 100_000; id++) {
+      request.getClientOrderId().setNumber(id);
+      book.addOrder(id, request, 1);
+    }
+    while (orders.getOrderCount() > 40_000) {
+      book.cancelOrder(book.findBestOrder(Side.BUY));
+    }
+
+    assertThat(orders.compactOrders(_ -> book)).isBetween(1, 16_384);
   }
 
   /** Evenly loaded shards grow together, faster than a node can start to refuse orders. */

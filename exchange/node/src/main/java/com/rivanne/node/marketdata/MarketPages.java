@@ -54,11 +54,19 @@ final class MarketPages {
     if (pendingPageCount == MAX_PENDING_PAGES || query.afterSequence() > getHeadSequence()) {
       page.sendPage(query.afterSequence(), null);
     } else if (position != null) {
-      page.sendPage(getHeadSequence(), appendBooks(page, position));
+      pendingPageCount++;
+      state.getHistory().getReader().runBetweenOrders(() -> sendBooks(page, position));
     } else {
       pendingPageCount++;
       // Equal report sequences do not imply equal states: a halt or a band has no report.
       replica.confirmRead(confirmed -> readTrades(page, confirmed));
+    }
+  }
+
+  private void sendBooks(PageWriter page, BookPosition position) {
+    if (!stopped) {
+      pendingPageCount--;
+      page.sendPage(getHeadSequence(), appendBooks(page, position));
     }
   }
 

@@ -2,6 +2,7 @@ package com.rivanne.node.matching;
 
 import com.rivanne.history.HistoryConfig;
 import com.rivanne.matching.ShardLimits;
+import com.rivanne.matching.ShardState;
 
 /**
  * The sizes of the matching role.
@@ -16,6 +17,7 @@ import com.rivanne.matching.ShardLimits;
  *     because samples would be mostly noise
  * @param minOffloadedRequestsPerSecond the rate of one shard from which other loops take over work
  *     from its leader's loop in any case; see {@link LeaderLoad}
+ * @param orderWorkPerStep see {@link ShardState#setOrderWorkPerStep}
  */
 public record MatchingConfig(
     ShardLimits limits,
@@ -25,7 +27,8 @@ public record MatchingConfig(
     int reportFrameBytes,
     int maxLinkBacklogBytes,
     int minBalancedBytesPerSecond,
-    int minOffloadedRequestsPerSecond) {
+    int minOffloadedRequestsPerSecond,
+    int orderWorkPerStep) {
   public static final MatchingConfig DEFAULT =
       new MatchingConfig(
           ShardLimits.DEFAULT,
@@ -35,11 +38,13 @@ public record MatchingConfig(
           1 << 20,
           16 << 20,
           64 << 10,
-          600_000);
+          600_000,
+          ShardState.DEFAULT_ORDER_WORK_PER_STEP);
 
   /** Sizes at which a short test splits entries, pages and feed frames. */
   public static final MatchingConfig SMALL =
-      new MatchingConfig(ShardLimits.DEFAULT, HistoryConfig.SMALL, 2, 256, 512, 16 << 10, 512, 100);
+      new MatchingConfig(
+          ShardLimits.DEFAULT, HistoryConfig.SMALL, 2, 256, 512, 16 << 10, 512, 100, 2);
 
   public static final MatchingConfig WARM_UP =
       new MatchingConfig(
@@ -50,5 +55,6 @@ public record MatchingConfig(
           256 << 10,
           1 << 20,
           32 << 10,
-          30_000);
+          30_000,
+          ShardState.DEFAULT_ORDER_WORK_PER_STEP);
 }

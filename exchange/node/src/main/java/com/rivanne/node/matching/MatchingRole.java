@@ -121,11 +121,9 @@ public final class MatchingRole implements StateMachineFactory {
         ShardHistory.restore(
             replica, executor, context.retryCache(), retainedFiles, historyConfig, state);
     heapGuard.reserveHeap(replica.getGroupId(), history, state);
-    return new ShardStateMachine(
-        context,
-        executor,
-        replica,
-        new ShardState(history, state, hashSeed, context.recordWindow()));
+    var shard = new ShardState(history, state, hashSeed, context.recordWindow());
+    shard.setOrderWorkPerStep(context.config().orderWorkPerStep());
+    return new ShardStateMachine(context, executor, replica, shard);
   }
 
   @Override
