@@ -34,7 +34,6 @@ import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.SnapshotStore;
 import com.rivanne.transport.Host;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -105,7 +104,6 @@ public final class Node {
     var recovered = new RecoveredNode(host, dataDirectory, cluster, nodeId, settings.replication());
     status.setReplicas(recovered.getReplicas());
     OperatorServices services = new OperatorServices(host, cluster.getConfig().getShardCount());
-    ClockExchange.startServing(host);
     if (node.role() == Role.MATCHING) {
       RateUsageRelay.start(host);
       LoadBalancer.start(
@@ -116,7 +114,7 @@ public final class Node {
           settings.matching().minBalancedBytesPerSecond());
     }
     ClusterClock clock =
-        node.role() == Role.MATCHING ? ClockExchange.startSampling(host, cluster, nodeId) : null;
+        ClockExchange.startSampling(host, cluster, nodeId);
     var heapGuard =
         new StartupHeapGuard(host, cluster.getConfig().getGroupIds(nodeId), settings.matching());
     startLoops(
@@ -133,7 +131,7 @@ public final class Node {
                         node,
                         settings.matching(),
                         services,
-                        Objects.requireNonNull(clock),
+                        clock,
                         heapGuard);
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(
@@ -148,7 +146,7 @@ public final class Node {
               case LEDGER -> {
                 var role =
                     new LedgerRole(
-                        host, loopIndex, cluster, node, settings.ledger(), initialCredentials);
+                        host, loopIndex, cluster, node, settings.ledger(), initialCredentials, clock);
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(
                     replicas,

@@ -2,8 +2,10 @@ package com.rivanne.node.clock;
 
 import com.rivanne.transport.EventLoop;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * A node's wall clock, bounded by the median of its peers' clocks. Between two samples, a peer's
@@ -27,15 +29,23 @@ public final class ClusterClock {
 
   /**
    * A peer's wall time, this node's monotonic time at its receipt, and the jump that the peer's
-   * {@link JumpFilter} withholds.
+   * {@link JumpFilter} withholds. It stands for {@code nodeCount} peers.
    */
-  record Sample(long wallTimeUs, long receiptTimeNs, long pendingJumpUs) {
+  record Sample(long wallTimeUs, long receiptTimeNs, long pendingJumpUs, int nodeCount) {
     Sample(long wallTimeUs, long receiptTimeNs) {
-      this(wallTimeUs, receiptTimeNs, 0);
+      this(wallTimeUs, receiptTimeNs, 0, 1);
     }
 
     Sample removePendingJump() {
-      return new Sample(wallTimeUs - pendingJumpUs, receiptTimeNs);
+      return new Sample(wallTimeUs - pendingJumpUs, receiptTimeNs, 0, nodeCount);
+    }
+
+    Sample withNodeCount(int count) {
+      return new Sample(wallTimeUs, receiptTimeNs, pendingJumpUs, count);
+    }
+
+    boolean isLaterThan(Sample other) {
+      return receiptTimeNs - other.receiptTimeNs > 0;
     }
 
     long getOffsetUs() {
@@ -105,7 +115,7 @@ public final class ClusterClock {
     }
     List<Sample> samples = estimate.samples();
     long nowNs = monotonicClock.getTimeNs();
-    long answeringCount = 1 + samples.stream().filter(sample -> isRecent(sample, nowNs)).count();
+    long answeringCount = 1 + countNodes(samples.stream().filter(sample -> isRecent(sample, nowNs)));
     List<GroupSamples> currentGroups = groups;
     return 2 * countAgreeingClocks(samples, true, timeUs, loop) > answeringCount
         && !currentGroups.isEmpty()
@@ -124,9 +134,8 @@ public final class ClusterClock {
       List<Sample> samples, boolean includesThisNode, long timeUs, EventLoop loop) {
     long nowNs = monotonicClock.getTimeNs();
     long offsetUs = getOffsetUs(timeUs);
-    return samples.stream()
-            .filter(sample -> isRecent(sample, nowNs) && isClose(sample.getOffsetUs(), offsetUs))
-            .count()
+    return countNodes(samples.stream()
+            .filter(sample -> isRecent(sample, nowNs) && isClose(sample.getOffsetUs(), offsetUs)))
         + (includesThisNode && isClose(loop.getWallTimeUs(), timeUs) ? 1 : 0);
   }
 
@@ -149,27 +158,42 @@ public final class ClusterClock {
     long nowNs = monotonicClock.getTimeNs();
     // Between these bounds, this node's clock is the lower median of all. Unreachable peers count,
     // or a minority of reachable ones could outvote it.
-    long[] offsetsUs = sortOffsets(samples);
+    List<Sample> sortedSamples =
+        samples.stream().sorted(Comparator.comparingLong(Sample::getOffsetUs)).toList();
+    int sampledCount = countNodes(samples.stream());
     // A peer that has never answered supports no later time.
-    int lowerIndex = Math.max(0, peerCount / 2 - 1) - (peerCount - offsetsUs.length);
-    long lowerOffsetUs = offsetsUs[Math.max(0, lowerIndex)];
+    int lowerIndex = Math.max(0, peerCount / 2 - 1) - (peerCount - sampledCount);
+    long lowerOffsetUs = findOffsetUs(sortedSamples, Math.max(0, lowerIndex));
     long lowerBoundEndNs = nowNs;
-    List<Sample> recentSamples = samples.stream().filter(next -> isRecent(next, nowNs)).toList();
+    List<Sample> recentSamples = sortedSamples.stream().filter(next -> isRecent(next, nowNs)).toList();
+    int recentCount = countNodes(recentSamples.stream());
     // Two recent samples must support a time that is later than this node's.
-    if (lowerIndex >= 0 && recentSamples.size() >= 2) {
-      lowerOffsetUs = Math.min(lowerOffsetUs, sortOffsets(recentSamples)[recentSamples.size() - 2]);
+    if (lowerIndex >= 0 && recentCount >= 2) {
+      lowerOffsetUs = Math.min(lowerOffsetUs, findOffsetUs(recentSamples, recentCount - 2));
       lowerBoundEndNs = findOldestTimeNs(recentSamples, nowNs) + MAX_SAMPLE_AGE_NS;
     }
     return new Estimate(
         peerCount,
-        List.copyOf(samples),
+        sortedSamples,
         lowerOffsetUs,
-        offsetsUs[offsetsUs.length / 2],
+        findOffsetUs(sortedSamples, sampledCount / 2),
         lowerBoundEndNs);
   }
 
-  private static long[] sortOffsets(Collection<Sample> samples) {
-    return samples.stream().mapToLong(Sample::getOffsetUs).sorted().toArray();
+  private static int countNodes(Stream<Sample> samples) {
+    return samples.mapToInt(Sample::nodeCount).sum();
+  }
+
+  /** Returns the offset of the node at {@code nodeIndex}, in the order of {@code sortedSamples}. */
+  private static long findOffsetUs(List<Sample> sortedSamples, int nodeIndex) {
+    int endIndex = 0;
+    for (Sample sample : sortedSamples) {
+      endIndex += sample.nodeCount();
+      if (nodeIndex < endIndex) {
+        return sample.getOffsetUs();
+      }
+    }
+    throw new IndexOutOfBoundsException(nodeIndex);
   }
 
   private static long findOldestTimeNs(List<Sample> samples, long nowNs) {

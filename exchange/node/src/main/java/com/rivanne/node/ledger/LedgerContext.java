@@ -7,14 +7,12 @@ import com.rivanne.transport.EventLoop;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
 /**
  * The parts of a ledger node that outlive its state machines and terms.
  *
  * @param nettingWorker folds deltas and builds chunks, so that the loop is free for Raft
  * @param buildWorkers help the netting worker to pack and check the partitions of a large epoch
- * @param clock starts to sample the peers at its first use, which only a trading schedule needs
  */
 record LedgerContext(
     EventLoop loop,
@@ -25,4 +23,4 @@ record LedgerContext(
     LedgerConfig config,
     List<Credential> initialCredentials,
     UUID clusterId,
-    Supplier<ClusterClock> clock) {}
+    ClusterClock clock) {}

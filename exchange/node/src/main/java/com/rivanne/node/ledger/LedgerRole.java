@@ -5,7 +5,6 @@ import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.ServiceId;
 import com.rivanne.cluster.credential.Credential;
 import com.rivanne.codec.ByteReader;
-import com.rivanne.node.clock.ClockExchange;
 import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.replication.GroupPolicy;
 import com.rivanne.replication.Replica;
@@ -32,7 +31,6 @@ public final class LedgerRole implements StateMachineFactory {
 
   private final LedgerContext context;
   private final NetsService netsService;
-  private @Nullable ClusterClock clock;
 
   public LedgerRole(
       Host host,
@@ -40,7 +38,7 @@ public final class LedgerRole implements StateMachineFactory {
       ClusterView config,
       NodeConfig node,
       LedgerConfig ledgerConfig,
-      List<Credential> initialCredentials) {
+      List<Credential> initialCredentials, ClusterClock clock) {
     EventLoop loop = host.getEventLoops().get(loopIndex);
     Executor nettingWorker = host.createWorker(node.name() + "-netting", WorkerKind.DEDICATED);
     context =
@@ -57,7 +55,7 @@ public final class LedgerRole implements StateMachineFactory {
             ledgerConfig,
             initialCredentials,
             config.getConfig().clusterId(),
-            () -> getClock(host, config, node));
+            clock);
     netsService = new NetsService(loop);
     host.listen(loopIndex, ServiceId.LEDGER, netsService);
     host.listen(loopIndex, ServiceId.GATEWAY_PROBE, context.gateways());
@@ -87,12 +85,5 @@ public final class LedgerRole implements StateMachineFactory {
   public StateMachine restoreMachine(
       Replica replica, Directory retainedFiles, @Nullable ByteReader state) {
     return new LedgerStateMachine(context, netsService, replica, retainedFiles, state);
-  }
-
-  private ClusterClock getClock(Host host, ClusterView cluster, NodeConfig node) {
-    if (clock == null) {
-      clock = ClockExchange.startSampling(host, cluster, node.id());
-    }
-    return clock;
   }
 }

@@ -143,7 +143,7 @@ final class LedgerStateMachine implements StateMachine {
   void readSchedule(ScheduleRequest request, Consumer<LedgerMessage> callback) {
     ScheduleChange change = request.change();
     if (change != null && leader != null && ledger.getTradingSchedule().isApplicable(change)) {
-      long timeUs = context.clock().get().getStampTimeUs(context.loop());
+      long timeUs = context.clock().getStampTimeUs(context.loop());
       replica.proposeEntry(
           new LedgerEntry.ChangeSchedule(change, TimeUnit.MICROSECONDS.toMillis(timeUs))
               .toPayload());

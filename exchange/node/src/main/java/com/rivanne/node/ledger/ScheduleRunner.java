@@ -143,7 +143,7 @@ final class ScheduleRunner {
   }
 
   private void followClock(ScheduleState state) {
-    ClusterClock clock = context.clock().get();
+    ClusterClock clock = context.clock();
     long timeUs = clock.getStampTimeUs(context.loop());
     long timeMs = TimeUnit.MICROSECONDS.toMillis(timeUs);
     TradingCalendar calendar = ledger.getCalendarWithPendingClose();

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockExchangeTest {
   private static final int LEDGER_NODE_COUNT = 5;
@@ -25,9 +24,6 @@ class ClockExchangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each node samples every other one, and sorts all samples for each response",
-      withExceptions = AssertionError.class)
   void shouldNotSampleInProportionToTheNodeCount() {
     assertThat(countRequestsOfOneSecond(192)).isLessThan(2 * countRequestsOfOneSecond(48));
   }
@@ -50,7 +46,7 @@ class ClockExchangeTest {
     return requestCount.get();
   }
 
-  private static ClusterConfig createConfig(int matchingNodeCount) {
+  static ClusterConfig createConfig(int matchingNodeCount) {
     List<NodeConfig> nodes = new ArrayList<>();
     for (int id = 0; id < matchingNodeCount + LEDGER_NODE_COUNT + 1; id++) {
       Role role =

@@ -15,6 +15,7 @@ import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.node.ledger.FillingShard.Fill;
+import com.rivanne.node.clock.ClusterClock;
 import com.rivanne.node.sealing.Sealer;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.replication.GroupPolicy;
@@ -283,7 +284,7 @@ final class SettlementCluster {
   private StateMachineFactory createLedgerRole(int nodeId) {
     NodeConfig node = CONFIG.getNode(nodeId);
     ledgers[nodeId] =
-        new LedgerRole(hosts[nodeId], 0, createView(nodeId), node, LedgerConfig.SMALL, List.of());
+        new LedgerRole(hosts[nodeId], 0, createView(nodeId), node, LedgerConfig.SMALL, List.of(), new ClusterClock(hosts[nodeId].getEventLoop(0), NODE_COUNT - 1));
     return ledgers[nodeId];
   }
 
