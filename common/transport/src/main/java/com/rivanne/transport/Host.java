@@ -8,6 +8,13 @@ import java.util.concurrent.Executor;
  * task on an event loop or a worker stops the whole host.
  */
 public interface Host {
+  /**
+   * Sets {@link #isOversubscribed}. It saves CPU time while idle, but damage on disk and slow peers
+   * are found later, so only {@code up} sets it, for at least 24 matching nodes and one for each
+   * core. See journal/bugs/deployment/idle-nodes-saturated-cpus.md.
+   */
+  String OVERSUBSCRIBED_PROPERTY = "rivanne.oversubscribed";
+
   List<EventLoop> getEventLoops();
 
   /** Serves {@code serviceId} on one loop. Until then, connections to it are closed. */
@@ -31,6 +38,11 @@ public interface Host {
    * leaves out garbage. Never blocks, so poll it.
    */
   default boolean exceedsLiveHeap(long limitBytes) {
+    return false;
+  }
+
+  /** Returns whether so many nodes share the cores and the disk that periodic work must be rare. */
+  default boolean isOversubscribed() {
     return false;
   }
 }

@@ -115,6 +115,11 @@ public final class SimulatedHost implements Host {
   }
 
   @Override
+  public boolean isOversubscribed() {
+    return simulator.isOversubscribed();
+  }
+
+  @Override
   public long getProcessId() {
     return processId;
   }

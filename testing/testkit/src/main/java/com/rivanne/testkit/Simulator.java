@@ -24,6 +24,7 @@ public final class Simulator {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long timeNs;
   private long eventCount;
+  private boolean oversubscribed;
   private int nextClientHostId = FIRST_CLIENT_HOST_ID;
 
   public Simulator(long seed) {
@@ -49,6 +50,15 @@ public final class Simulator {
   /** Returns a new generator that is independent of all others. */
   public RandomGenerator createRandom() {
     return random.split();
+  }
+
+  /** Sets what {@link SimulatedHost#isOversubscribed} returns, which a node reads at its start. */
+  public void setOversubscribed(boolean oversubscribed) {
+    this.oversubscribed = oversubscribed;
+  }
+
+  boolean isOversubscribed() {
+    return oversubscribed;
   }
 
   public SimulatedNetwork getNetwork() {

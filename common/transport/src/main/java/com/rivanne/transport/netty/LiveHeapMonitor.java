@@ -1,7 +1,9 @@
 package com.rivanne.transport.netty;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -79,6 +81,12 @@ final class LiveHeapMonitor {
 
   /** The heap of this process. */
   static final class JvmHeap implements Heap {
+    // The pools of a young generation support no threshold.
+    private final List<MemoryPoolMXBean> tenuredPools =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+            .toList();
+
     @Override
     public long getTimeNs() {
       return System.nanoTime();
@@ -86,9 +94,7 @@ final class LiveHeapMonitor {
 
     @Override
     public long readTenuredBytes() {
-      // The pools of a young generation support no threshold.
-      return ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+      return tenuredPools.stream()
           .mapToLong(pool -> pool.getUsage().getUsed())
           .sum();
     }

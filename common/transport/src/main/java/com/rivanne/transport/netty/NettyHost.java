@@ -163,6 +163,11 @@ public final class NettyHost implements Host, AutoCloseable {
   }
 
   @Override
+  public boolean isOversubscribed() {
+    return Boolean.getBoolean(OVERSUBSCRIBED_PROPERTY);
+  }
+
+  @Override
   public long getProcessId() {
     return ProcessHandle.current().pid();
   }

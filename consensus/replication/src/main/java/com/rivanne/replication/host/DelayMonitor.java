@@ -15,16 +15,22 @@ import com.rivanne.replication.peer.PeerChannel;
  * round trips of its two connections to each peer, beyond their shortest. Each is averaged over 1.5
  * s without its longest sample, so one pause has no effect. A loop's delay is its lateness plus its
  * fastest peer's round trips. A node's is the median of its loops plus the sync. While a loop's
- * last two samples of lateness are both severe, its delay is at least the shorter of them.
+ * last two samples of lateness are both severe, its delay is at least the shorter of them. An
+ * oversubscribed host samples the round trips every 250 ms.
  */
 final class DelayMonitor {
+  private static final int OVERSUBSCRIBED_CHECKS_PER_PROBE = 5;
+
   private final LoopContext context;
+  private final int checksPerProbe;
   private final DelayWindow lateness = new DelayWindow();
   private long previousTimeNs;
   private long previousLatenessNs;
+  private long checkCount;
 
   DelayMonitor(LoopContext context) {
     this.context = context;
+    checksPerProbe = context.host().isOversubscribed() ? OVERSUBSCRIBED_CHECKS_PER_PROBE : 1;
     previousTimeNs = context.loop().getTimeNs();
   }
 
@@ -45,7 +51,11 @@ final class DelayMonitor {
     long repeatedLatenessNs = Math.min(latenessNs, previousLatenessNs);
     previousLatenessNs = latenessNs;
     previousTimeNs = nowNs;
-    long loopDelayNs = lateness.computeMeanNs(nowNs) + context.network().computeNetworkDelayNs();
+    if (checkCount++ % checksPerProbe != 0) {
+      return;
+    }
+    // The mean of the round trips assumes a sample at each check.
+    long loopDelayNs = lateness.computeMeanNs(nowNs) + checksPerProbe * context.network().computeNetworkDelayNs();
     SlowNodeDetector detector = context.leadershipFlags().getSlowNodeDetector();
     if (detector.isSevereLateness(repeatedLatenessNs)) {
       loopDelayNs = Math.max(loopDelayNs, repeatedLatenessNs);

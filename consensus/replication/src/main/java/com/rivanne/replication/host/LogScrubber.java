@@ -26,7 +26,7 @@ final class LogScrubber {
     this.replicas = replicas;
     loop = context.loop();
     worker = context.host().createWorker("log-scrubber", WorkerKind.BACKGROUND);
-    pacer = new ScrubPacer(loop.getTimeNs());
+    pacer = new ScrubPacer(loop.getTimeNs(), context.host().isOversubscribed());
   }
 
   void startScrubbing() {

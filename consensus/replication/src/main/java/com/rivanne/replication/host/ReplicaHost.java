@@ -1,6 +1,7 @@
 package com.rivanne.replication.host;
 
 import com.rivanne.raft.Message;
+import com.rivanne.raft.RaftReplica;
 import com.rivanne.replication.ReplicationConfig;
 import com.rivanne.replication.StateMachineFactory;
 import com.rivanne.replication.disk.DataDirectory.StoredReplica;
@@ -52,7 +53,8 @@ public final class ReplicaHost {
   private volatile long logBytes;
   private volatile long sharedCacheBytes;
   private long tickCount;
-  private long checkedTickCount;
+  // The sum of the timers' delays since the last health check.
+  private long scheduledNs;
   private int hostNodesRevision = -1;
   private List<Integer> hostNodeIds = List.of();
 
@@ -106,7 +108,11 @@ public final class ReplicaHost {
         ReplicationServiceId.RECOVERY,
         _ -> new RecoveryService(loop, cluster.getConfig(), nodeReplicas));
     nodeReplicas.addHost(loopIndex, this);
-    loop.scheduleRepeating(TICK_NS, this::onTick);
+    if (host.isOversubscribed()) {
+      scheduleCoalescedTicks();
+    } else {
+      loop.scheduleRepeating(TICK_NS, () -> onTimer(1));
+    }
     if (config.trustRestartedDisk()) {
       trustDisk();
     }
@@ -233,7 +239,25 @@ public final class ReplicaHost {
     context.loop().execute(attach);
   }
 
-  private void onTick() {
+  /** Wakes the loop once for each health check, except that an election gets exact ticks. */
+  private void scheduleCoalescedTicks() {
+    int dueTickCount = areLeadersKnown() ? (int) (HEALTH_CHECK_INTERVAL_NS / TICK_NS) : 1;
+    context.loop().schedule(dueTickCount * TICK_NS, () -> {
+      onTimer(dueTickCount);
+      scheduleCoalescedTicks();
+    });
+  }
+
+  private boolean areLeadersKnown() {
+    for (HostedReplica replica : replicas) {
+      if (replica.getRaft().getLeaderId() == RaftReplica.NO_LEADER) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void tickReplicas() {
     for (HostedReplica replica : replicas) {
       replica.onTick();
       // The group ID spreads the batches over the ticks.
@@ -242,10 +266,18 @@ public final class ReplicaHost {
       }
     }
     tickCount++;
+  }
+
+  private void onTimer(int dueTickCount) {
+    scheduledNs += dueTickCount * TICK_NS;
+    int remainingCount = dueTickCount;
+    do {
+      tickReplicas();
+    } while (--remainingCount > 0 && areLeadersKnown());
     // A starved loop runs few ticks, and must not take longer to give up its leaders.
     if (context.loop().getTimeNs() - delayMonitor.getCheckTimeNs() >= HEALTH_CHECK_INTERVAL_NS) {
-      delayMonitor.checkDelays((tickCount - checkedTickCount) * TICK_NS);
-      checkedTickCount = tickCount;
+      delayMonitor.checkDelays(scheduledNs);
+      scheduledNs = 0;
       nodeReplicas.getUploadPacer().sampleLogs(delayMonitor.getCheckTimeNs());
       HeapBudget budget = checkHeap();
       long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();

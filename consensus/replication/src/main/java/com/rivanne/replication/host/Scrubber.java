@@ -50,7 +50,7 @@ final class Scrubber {
     this.cluster = context.getCluster();
     this.worker = context.host().createWorker("scrubber", WorkerKind.BACKGROUND);
     this.replicas = replicas;
-    pacer = new ScrubPacer(loop.getTimeNs());
+    pacer = new ScrubPacer(loop.getTimeNs(), context.host().isOversubscribed());
   }
 
   void startScrubbing() {

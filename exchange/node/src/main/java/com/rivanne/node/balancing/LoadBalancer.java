@@ -59,7 +59,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LoadBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadBalancer.class);
-  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long ROUND_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int SAMPLES_PER_ROUND = 10;
   // Long enough for a change to show in the reports of both nodes.
   private static final long TRANSFER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(350);
@@ -83,6 +83,7 @@ public final class LoadBalancer {
   private final RateLimiter planLimiter;
   private final RateLimiter urgentPlanLimiter;
   private final Readiness readiness;
+  private final int samplesPerRound;
   private Readiness.State state = Readiness.State.WAITING;
   private long sampleCount;
   private long roundStartLeaderCount;
@@ -95,6 +96,7 @@ public final class LoadBalancer {
     this.node = node;
     this.replicas = replicas;
     this.meter = meter;
+    samplesPerRound = host.isOversubscribed() ? 1 : SAMPLES_PER_ROUND;
     this.cluster = cluster;
     loopMeter = new LoopMeter(host.getEventLoops());
     exchange = new LoadExchange(host, this::onReport);
@@ -117,7 +119,7 @@ public final class LoadBalancer {
         () -> {
           var balancer =
               new LoadBalancer(host, cluster, node, replicas, new LoadMeter(minBytesPerSecond));
-          loop.scheduleRepeating(SAMPLE_INTERVAL_NS, balancer::sampleLoad);
+          loop.scheduleRepeating(ROUND_NS / balancer.samplesPerRound, balancer::sampleLoad);
         });
   }
 
@@ -127,8 +129,9 @@ public final class LoadBalancer {
     long leaderCount = samples.stream().filter(ReplicaLoad::leading).count();
     // Each peer transfers one leader in a round. More come from a failover, and have a backlog that
     // a move would delay again.
+    long newLeaderCount = leaderCount - roundStartLeaderCount;
     boolean tookOver =
-        leaderCount - roundStartLeaderCount > cluster.getConfig().getPeers(node.id()).size();
+        newLeaderCount > 0 && newLeaderCount > cluster.getConfig().getPeers(node.id()).size();
     boolean replicasReady = !tookOver && samples.stream().allMatch(ReplicaLoad::ready);
     state = readiness.updateState(replicasReady, !exchange.getPeerLoads().isEmpty(), nowNs);
     if (state == Readiness.State.WAITING) {
@@ -136,7 +139,7 @@ public final class LoadBalancer {
     } else {
       meter.addSample(samples, nowNs);
     }
-    boolean roundDue = ++sampleCount % SAMPLES_PER_ROUND == 0;
+    boolean roundDue = ++sampleCount % samplesPerRound == 0;
     if (roundDue) {
       roundStartLeaderCount = leaderCount;
       loopMeter.addSample(getLoad(samples));

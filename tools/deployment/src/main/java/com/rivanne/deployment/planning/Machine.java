@@ -4,6 +4,7 @@ import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
 import com.rivanne.node.matching.StartupHeapGuard;
+import com.rivanne.transport.Host;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -90,6 +91,9 @@ public record Machine(int coreCount, long memoryBytes) {
     if (isOversubscribed(node, localNodes)) {
       options.add("-XX:TieredStopAtLevel=1");
     }
+    if (isOversubscribed(localNodes)) {
+      options.add("-D" + Host.OVERSUBSCRIBED_PROPERTY + "=true");
+    }
     options.add(getInitialHeapOption(node, localNodes, cluster, 1));
     options.addAll(getCollectorOptions(node));
     options.add("-XX:ActiveProcessorCount=" + processorCount);
@@ -165,9 +169,11 @@ public record Machine(int coreCount, long memoryBytes) {
   }
 
   private boolean isOversubscribed(NodeConfig node, List<NodeConfig> localNodes) {
-    return node.role() == Role.MATCHING
-        && countNodes(Role.MATCHING, localNodes)
-            >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount);
+    return node.role() == Role.MATCHING && isOversubscribed(localNodes);
+  }
+
+  private boolean isOversubscribed(List<NodeConfig> localNodes) {
+    return countNodes(Role.MATCHING, localNodes) >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount);
   }
 
   private static long countNodes(Role role, List<NodeConfig> nodes) {
