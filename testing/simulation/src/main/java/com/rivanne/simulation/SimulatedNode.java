@@ -435,7 +435,7 @@ final class SimulatedNode {
             .equals(Set.copyOf(cluster.getReplicaNodeIds(group.groupId())));
   }
 
-  private List<GroupStatus> getGroups() {
+  List<GroupStatus> getGroups() {
     return isRunning() ? getLatestGroups() : List.of();
   }
 

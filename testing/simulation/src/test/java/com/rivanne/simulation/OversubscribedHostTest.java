@@ -30,7 +30,7 @@ class OversubscribedHostTest {
     restartAsOversubscribed();
     scenario.runFor(Duration.ofSeconds(5));
     List<SimulatedNode> members = scenario.getMembers(0);
-    SimulatedNode leader = members.stream().filter(node -> node.isLeading(0)).findAny().orElseThrow();
+    SimulatedNode leader = members.stream().filter(this::leadsFirstShard).findAny().orElseThrow();
 
     if (killsLeader) {
       leader.killProcess();
@@ -39,7 +39,7 @@ class OversubscribedHostTest {
     }
     scenario.runFor(Duration.ofMillis(scenario.cluster.getConfig().electionTimeoutMs() + 150));
 
-    assertThat(members).anyMatch(node -> !node.equals(leader) && node.isLeading(0));
+    assertThat(members).anyMatch(node -> !node.equals(leader) && leadsFirstShard(node));
   }
 
   @Test
@@ -49,6 +49,10 @@ class OversubscribedHostTest {
     scenario.runRandomFaults(Duration.ofSeconds(30));
 
     assertThat(scenario.finishRun().reports()).isNotEmpty();
+  }
+
+  private boolean leadsFirstShard(SimulatedNode node) {
+    return node.getGroups().stream().anyMatch(group -> group.groupId() == 0 && group.leading());
   }
 
   private void restartAsOversubscribed() {

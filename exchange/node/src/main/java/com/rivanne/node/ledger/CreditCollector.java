@@ -116,7 +116,7 @@ final class CreditCollector {
   }
 
   private List<SettlementLink> listSources(int shard) {
-    return links.getAllLinks().stream()
+    return links.listReportingLinks(shard).stream()
         .filter(link -> link.isResponsive() && link.findStatus(shard) != null)
         .toList();
   }

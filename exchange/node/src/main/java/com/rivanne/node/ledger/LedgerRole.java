@@ -50,7 +50,7 @@ public final class LedgerRole implements StateMachineFactory {
                     index ->
                         host.createWorker(node.name() + "-build-" + index, WorkerKind.DEDICATED))
                 .toList(),
-            new SettlementLinks(loop, config),
+            new SettlementLinks(loop, config, host.isOversubscribed()),
             new GatewayProber(loop),
             ledgerConfig,
             initialCredentials,

@@ -256,7 +256,7 @@ final class ScheduleRunner {
 
   /** The furthest replica speaks for its shard. Each reports only committed state. */
   private Optional<ShardStatus> findStatus(int shard) {
-    return context.links().getAllLinks().stream()
+    return context.links().listReportingLinks(shard).stream()
         .filter(SettlementLink::isReachable)
         .map(link -> link.findStatus(shard))
         .filter(Objects::nonNull)

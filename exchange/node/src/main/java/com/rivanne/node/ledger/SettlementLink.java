@@ -24,8 +24,11 @@ import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.ReconnectingLink;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,8 @@ final class SettlementLink implements ConnectionHandler {
   private final int nodeId;
   private final EventLoop loop;
   private final ReconnectingLink link;
+  private final IntConsumer newShardListener;
+  private final Set<Integer> reportedShards = new HashSet<>();
   // These five describe the current connection only.
   private final Map<Integer, ShardStatus> statusesByShard = new HashMap<>();
   private final Map<Integer, SealHistory> historiesByShard = new HashMap<>();
@@ -72,7 +77,9 @@ final class SettlementLink implements ConnectionHandler {
     void onExposureReport(int shard, ExposureReport report);
   }
 
-  SettlementLink(EventLoop loop, Endpoint.Service endpoint) {
+  /** {@code newShardListener} gets each shard for which {@link #hasReported} becomes true. */
+  SettlementLink(EventLoop loop, Endpoint.Service endpoint, IntConsumer newShardListener) {
+    this.newShardListener = newShardListener;
     this.nodeId = endpoint.nodeId();
     this.loop = loop;
     this.link = new ReconnectingLink(loop, endpoint, this);
@@ -138,6 +145,11 @@ final class SettlementLink implements ConnectionHandler {
     return statusesByShard.get(shard);
   }
 
+  /** Returns whether the loop has ever sent a status or a report of {@code shard}. */
+  boolean hasReported(int shard) {
+    return reportedShards.contains(shard);
+  }
+
   boolean hasCreditLimits() {
     return statusesByShard.values().stream().anyMatch(ShardStatus::hasCreditLimits);
   }
@@ -165,12 +177,12 @@ final class SettlementLink implements ConnectionHandler {
   }
 
   /** Call once in each epoch. */
-  void onTick() {
+  void onTick(boolean probeDue) {
     long nowNs = loop.getTimeNs();
     relayedVotes.removeIf(relayed -> nowNs - relayed.receiveTimeNs() > RELAYED_VOTE_TIMEOUT_NS);
     if (++silentTicks > RECONNECT_TICKS) {
       reconnect();
-    } else if (listener == null) {
+    } else if (listener == null && probeDue) {
       sendMessage(new Probe());
     }
   }
@@ -243,7 +255,7 @@ final class SettlementLink implements ConnectionHandler {
   private void recordStatus(LoopStatus loopStatus) {
     Map<Integer, ShardStatus> previousStatuses = new HashMap<>(statusesByShard);
     statusesByShard.clear();
-    loopStatus.shards().forEach(status -> statusesByShard.put(status.shard(), status));
+    loopStatus.shards().forEach(this::storeStatus);
     for (ShardStatus status : loopStatus.shards()) {
       // A shard whose window is full reports no further seal after a change of its voters.
       ShardStatus previous = previousStatuses.get(status.shard());
@@ -256,7 +268,7 @@ final class SettlementLink implements ConnectionHandler {
 
   private void recordReport(SealReport report) {
     int shard = report.status().shard();
-    statusesByShard.put(shard, report.status());
+    storeStatus(report.status());
     SealHistory history = historiesByShard.get(shard);
     if (history == null || history.getSealedEpoch() != report.history().getFirstEpoch()) {
       historiesByShard.put(shard, report.history());
@@ -268,10 +280,22 @@ final class SettlementLink implements ConnectionHandler {
 
   private void recordRelayedReport(int reporterId, SealReport report) {
     int shard = report.status().shard();
+    markReported(shard);
     relayedVotes.removeIf(
         relayed -> relayed.shard() == shard && relayed.vote().nodeId() == reporterId);
     var vote = new SealQuorum.Vote(reporterId, report.status().voterIds(), report.history());
     relayedVotes.add(new RelayedVote(shard, vote, loop.getTimeNs()));
+  }
+
+  private void storeStatus(ShardStatus status) {
+    statusesByShard.put(status.shard(), status);
+    markReported(status.shard());
+  }
+
+  private void markReported(int shard) {
+    if (reportedShards.add(shard)) {
+      newShardListener.accept(shard);
+    }
   }
 
   private void reconnect() {

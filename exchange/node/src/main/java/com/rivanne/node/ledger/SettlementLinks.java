@@ -26,16 +26,22 @@ import org.jspecify.annotations.Nullable;
 final class SettlementLinks {
   // A replica that trails another by more epochs counts as one that applies no seals.
   private static final int MAX_SEAL_LAG_EPOCHS = 20;
+  private static final int OVERSUBSCRIBED_TICKS_PER_PROBE = 3;
 
   private final EventLoop loop;
   private final ClusterView view;
   private final Map<Endpoint.Service, SettlementLink> linksByEndpoint = new LinkedHashMap<>();
+  // A cache of listReportingLinks, so that no report or health check visits every link.
+  private final Map<Integer, List<SettlementLink>> linksByShard = new HashMap<>();
+  private final int ticksPerProbe;
+  private long tickCount;
   private ClusterConfig config;
   private List<SettlementLink> links = List.of();
   private Map<Integer, List<SettlementLink>> linksByNodeId = Map.of();
   private SettlementLink.@Nullable Listener listener;
 
-  SettlementLinks(EventLoop loop, ClusterView view) {
+  SettlementLinks(EventLoop loop, ClusterView view, boolean oversubscribed) {
+    ticksPerProbe = oversubscribed ? OVERSUBSCRIBED_TICKS_PER_PROBE : 1;
     this.loop = loop;
     this.view = view;
     config = view.getConfig();
@@ -64,7 +70,7 @@ final class SettlementLinks {
   /** Returns the current reports of the replicas of {@code shard}, joining and leaving ones too. */
   SealQuorum collectReports(int shard) {
     List<SealQuorum.Vote> votes = new ArrayList<>();
-    for (SettlementLink link : links) {
+    for (SettlementLink link : listReportingLinks(shard)) {
       link.collectVotes(shard, votes);
     }
     return new SealQuorum(votes);
@@ -106,7 +112,8 @@ final class SettlementLinks {
       config = view.getConfig();
       updateLinks();
     }
-    links.forEach(SettlementLink::onTick);
+    boolean probeDue = tickCount++ % ticksPerProbe == 0;
+    links.forEach(link -> link.onTick(probeDue));
   }
 
   private void updateLinks() {
@@ -117,11 +124,12 @@ final class SettlementLinks {
         this::openLink,
         SettlementLink::close);
     links = List.copyOf(linksByEndpoint.values());
+    linksByShard.clear();
     linksByNodeId = links.stream().collect(Collectors.groupingBy(SettlementLink::getNodeId));
   }
 
   private SettlementLink openLink(Endpoint.Service endpoint) {
-    SettlementLink link = new SettlementLink(loop, endpoint);
+    SettlementLink link = new SettlementLink(loop, endpoint, linksByShard::remove);
     if (listener != null) {
       link.attachListener(listener);
     }
@@ -131,7 +139,7 @@ final class SettlementLinks {
   private boolean hasReachableQuorum(int shard) {
     Map<Integer, ShardStatus> statusesByNodeId = new HashMap<>();
     long highestEpoch = 0;
-    for (SettlementLink link : links) {
+    for (SettlementLink link : listReportingLinks(shard)) {
       ShardStatus status = link.findStatus(shard);
       if (status != null && link.isReachable()) {
         statusesByNodeId.put(link.getNodeId(), status);
@@ -143,6 +151,12 @@ final class SettlementLinks {
         statusesByNodeId.entrySet().stream()
             .filter(entry -> entry.getValue().sealedEpoch() >= minEpoch)
             .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().voterIds())));
+  }
+
+  /** Returns the links that have ever had a status or a report of {@code shard}. */
+  List<SettlementLink> listReportingLinks(int shard) {
+    return linksByShard.computeIfAbsent(
+        shard, _ -> links.stream().filter(link -> link.hasReported(shard)).toList());
   }
 
   private List<SettlementLink> getLinks(int nodeId) {
