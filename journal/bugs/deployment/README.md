@@ -29,3 +29,4 @@
 - [`restore` wrote every private key to every machine](keys-of-a-restore.md)
 - [A client accepted any node's certificate as a gateway's](gateway-certificates.md)
 - [A name counted as local only by its first address](later-local-address.md)
+- [192 idle matching nodes saturated 32 CPUs](idle-nodes-saturated-cpus.md)

@@ -113,8 +113,7 @@ public final class Node {
           recovered.getReplicas(),
           settings.matching().minBalancedBytesPerSecond());
     }
-    ClusterClock clock =
-        ClockExchange.startSampling(host, cluster, nodeId);
+    ClusterClock clock = ClockExchange.startSampling(host, cluster, nodeId);
     var heapGuard =
         new StartupHeapGuard(host, cluster.getConfig().getGroupIds(nodeId), settings.matching());
     startLoops(
@@ -146,7 +145,13 @@ public final class Node {
               case LEDGER -> {
                 var role =
                     new LedgerRole(
-                        host, loopIndex, cluster, node, settings.ledger(), initialCredentials, clock);
+                        host,
+                        loopIndex,
+                        cluster,
+                        node,
+                        settings.ledger(),
+                        initialCredentials,
+                        clock);
                 var replicas = new ReplicaHost(host, loopIndex, recovered, role);
                 yield new ReplicaStatusSource(
                     replicas,

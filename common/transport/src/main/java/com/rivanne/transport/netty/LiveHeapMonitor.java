@@ -94,9 +94,7 @@ final class LiveHeapMonitor {
 
     @Override
     public long readTenuredBytes() {
-      return tenuredPools.stream()
-          .mapToLong(pool -> pool.getUsage().getUsed())
-          .sum();
+      return tenuredPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
     }
 
     /** A node runs with {@code -XX:+ExplicitGCInvokesConcurrent}. */

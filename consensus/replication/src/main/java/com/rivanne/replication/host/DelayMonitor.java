@@ -55,7 +55,8 @@ final class DelayMonitor {
       return;
     }
     // The mean of the round trips assumes a sample at each check.
-    long loopDelayNs = lateness.computeMeanNs(nowNs) + checksPerProbe * context.network().computeNetworkDelayNs();
+    long loopDelayNs =
+        lateness.computeMeanNs(nowNs) + checksPerProbe * context.network().computeNetworkDelayNs();
     SlowNodeDetector detector = context.leadershipFlags().getSlowNodeDetector();
     if (detector.isSevereLateness(repeatedLatenessNs)) {
       loopDelayNs = Math.max(loopDelayNs, repeatedLatenessNs);

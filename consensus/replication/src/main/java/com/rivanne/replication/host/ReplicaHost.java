@@ -242,10 +242,14 @@ public final class ReplicaHost {
   /** Wakes the loop once for each health check, except that an election gets exact ticks. */
   private void scheduleCoalescedTicks() {
     int dueTickCount = areLeadersKnown() ? (int) (HEALTH_CHECK_INTERVAL_NS / TICK_NS) : 1;
-    context.loop().schedule(dueTickCount * TICK_NS, () -> {
-      onTimer(dueTickCount);
-      scheduleCoalescedTicks();
-    });
+    context
+        .loop()
+        .schedule(
+            dueTickCount * TICK_NS,
+            () -> {
+              onTimer(dueTickCount);
+              scheduleCoalescedTicks();
+            });
   }
 
   private boolean areLeadersKnown() {

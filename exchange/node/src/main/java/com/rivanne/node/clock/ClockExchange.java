@@ -72,7 +72,9 @@ public final class ClockExchange {
     jumpFilter = new JumpFilter(loop);
   }
 
-  /** Returns a clock that gets samples, and answers peers, until {@code host} stops. Thread-safe. */
+  /**
+   * Returns a clock that gets samples, and answers peers, until {@code host} stops. Thread-safe.
+   */
   public static ClusterClock startSampling(Host host, ClusterView cluster, int nodeId) {
     EventLoop loop = host.getEventLoops().getFirst();
     var exchange = new ClockExchange(loop, cluster, nodeId);

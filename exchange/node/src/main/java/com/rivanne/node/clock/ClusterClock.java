@@ -115,7 +115,8 @@ public final class ClusterClock {
     }
     List<Sample> samples = estimate.samples();
     long nowNs = monotonicClock.getTimeNs();
-    long answeringCount = 1 + countNodes(samples.stream().filter(sample -> isRecent(sample, nowNs)));
+    long answeringCount =
+        1 + countNodes(samples.stream().filter(sample -> isRecent(sample, nowNs)));
     List<GroupSamples> currentGroups = groups;
     return 2 * countAgreeingClocks(samples, true, timeUs, loop) > answeringCount
         && !currentGroups.isEmpty()
@@ -134,8 +135,10 @@ public final class ClusterClock {
       List<Sample> samples, boolean includesThisNode, long timeUs, EventLoop loop) {
     long nowNs = monotonicClock.getTimeNs();
     long offsetUs = getOffsetUs(timeUs);
-    return countNodes(samples.stream()
-            .filter(sample -> isRecent(sample, nowNs) && isClose(sample.getOffsetUs(), offsetUs)))
+    return countNodes(
+            samples.stream()
+                .filter(
+                    sample -> isRecent(sample, nowNs) && isClose(sample.getOffsetUs(), offsetUs)))
         + (includesThisNode && isClose(loop.getWallTimeUs(), timeUs) ? 1 : 0);
   }
 
@@ -165,7 +168,8 @@ public final class ClusterClock {
     int lowerIndex = Math.max(0, peerCount / 2 - 1) - (peerCount - sampledCount);
     long lowerOffsetUs = findOffsetUs(sortedSamples, Math.max(0, lowerIndex));
     long lowerBoundEndNs = nowNs;
-    List<Sample> recentSamples = sortedSamples.stream().filter(next -> isRecent(next, nowNs)).toList();
+    List<Sample> recentSamples =
+        sortedSamples.stream().filter(next -> isRecent(next, nowNs)).toList();
     int recentCount = countNodes(recentSamples.stream());
     // Two recent samples must support a time that is later than this node's.
     if (lowerIndex >= 0 && recentCount >= 2) {

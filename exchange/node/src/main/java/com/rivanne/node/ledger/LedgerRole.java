@@ -38,7 +38,8 @@ public final class LedgerRole implements StateMachineFactory {
       ClusterView config,
       NodeConfig node,
       LedgerConfig ledgerConfig,
-      List<Credential> initialCredentials, ClusterClock clock) {
+      List<Credential> initialCredentials,
+      ClusterClock clock) {
     EventLoop loop = host.getEventLoops().get(loopIndex);
     Executor nettingWorker = host.createWorker(node.name() + "-netting", WorkerKind.DEDICATED);
     context =

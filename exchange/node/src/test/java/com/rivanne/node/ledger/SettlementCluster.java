@@ -14,8 +14,8 @@ import com.rivanne.cluster.ledger.NetsPosition;
 import com.rivanne.cluster.ledger.NetsReader;
 import com.rivanne.cluster.ledger.NetsRequest;
 import com.rivanne.codec.ByteReader;
-import com.rivanne.node.ledger.FillingShard.Fill;
 import com.rivanne.node.clock.ClusterClock;
+import com.rivanne.node.ledger.FillingShard.Fill;
 import com.rivanne.node.sealing.Sealer;
 import com.rivanne.protocol.FirmSet;
 import com.rivanne.replication.GroupPolicy;
@@ -284,7 +284,14 @@ final class SettlementCluster {
   private StateMachineFactory createLedgerRole(int nodeId) {
     NodeConfig node = CONFIG.getNode(nodeId);
     ledgers[nodeId] =
-        new LedgerRole(hosts[nodeId], 0, createView(nodeId), node, LedgerConfig.SMALL, List.of(), new ClusterClock(hosts[nodeId].getEventLoop(0), NODE_COUNT - 1));
+        new LedgerRole(
+            hosts[nodeId],
+            0,
+            createView(nodeId),
+            node,
+            LedgerConfig.SMALL,
+            List.of(),
+            new ClusterClock(hosts[nodeId].getEventLoop(0), NODE_COUNT - 1));
     return ledgers[nodeId];
   }
 

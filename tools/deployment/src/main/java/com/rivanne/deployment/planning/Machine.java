@@ -173,7 +173,8 @@ public record Machine(int coreCount, long memoryBytes) {
   }
 
   private boolean isOversubscribed(List<NodeConfig> localNodes) {
-    return countNodes(Role.MATCHING, localNodes) >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount);
+    return countNodes(Role.MATCHING, localNodes)
+        >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount);
   }
 
   private static long countNodes(Role role, List<NodeConfig> nodes) {

@@ -1,0 +1,33 @@
+# 192 idle matching nodes saturated 32 CPUs
+
+- **Found by** a release check, and explained by an independent test of the system at its full size (both models).
+- **Symptom.** After `up --matching-nodes 192`, the idle nodes used 29 to 30 CPUs and held 84,039 sockets. `status` called them all down, and `audit` timed out.
+
+## Causes and fixes
+
+| Cost | Grew with | Fix |
+|---|---|---|
+| Each node sampled every other's clock, and sorted all samples for each response | The cube of the nodes | With over 16 peers, only the ledger nodes sample all. They relay ranges of nodes whose clocks agree (`SampleRelay`). |
+| A ledger node visited every link for each seal report, and for each shard at each health check | Shards times nodes | An index of the links by shard |
+| The load balancer listed its peers from all shards' placements 50 times a second | Shards times nodes | It lists them only after it has gained a leader |
+| Raft ticks, load samples, probes and scrubbing woke each node's loop 290 times a second | The nodes | `up` marks the nodes of such a layout as oversubscribed, and they do this work less often |
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| The median of a fixed subset of the nodes | A minority of all clocks can be a majority of the subset |
+| Taking a ledger node's median as the time | One ledger node that is partitioned or has just started would decide. Samples are merged for each node instead. |
+| Relaying each sample's age | After a stop of a ledger node's monotonic clock, old samples would seem recent, and would lower every node's time |
+| Longer Raft ticks | The order of candidates and `LeaderTimeout` count ticks. They are run in groups instead, and only while every leader is known. |
+| Less periodic work whenever a node is idle | It would change the detection of faults in every cluster, for a gain in one layout |
+
+**Wrong guess.** The clocks seemed to be the whole cost. With 24 nodes they took under a tenth of a loop's time, and a node still used 110 ms of CPU time a second.
+
+**Tests.** `ClockExchangeTest.shouldNotSampleInProportionToTheNodeCount`, `RelayedClockTest`, `OversubscribedHostTest`.
+
+**Cost.**
+
+- A relayed sample is up to 1 s old instead of 0.5 s. Until its first relay, about a second after its start, a matching node of a large cluster knows only the clocks of the ledger nodes and of its shards' replicas.
+- A ledger node samples clocks from its start, also without a schedule.
+- An oversubscribed node scrubs at a sixteenth of the rate, and takes up to 200 ms longer to notice that it is slow.
