@@ -10,7 +10,8 @@
 | Each node sampled every other's clock, and sorted all samples for each response | The cube of the nodes | With over 16 peers, only the ledger nodes sample all. They relay ranges of nodes whose clocks agree (`SampleRelay`). |
 | A ledger node visited every link for each seal report, and for each shard at each health check | Shards times nodes | An index of the links by shard |
 | The load balancer listed its peers from all shards' placements 50 times a second | Shards times nodes | It lists them only after it has gained a leader |
-| Raft ticks, load samples, probes and scrubbing woke each node's loop 290 times a second | The nodes | `up` marks the nodes of such a layout as oversubscribed, and they do this work less often |
+| Raft ticks, load samples, probes and scrubbing woke each node's loop 290 times a second | The nodes | `up` marks the nodes of such a layout as oversubscribed, and they do this work less often, from one timer. Their gateways get one loop, and they compile sooner. |
+| `status` made 199 TLS handshakes on one thread within the 3 s of each node | The nodes | 40 ms more for each node beyond 32 |
 
 ## Options that lost
 
@@ -30,4 +31,4 @@
 
 - A relayed sample is up to 1 s old instead of 0.5 s. Until its first relay, about a second after its start, a matching node of a large cluster knows only the clocks of the ledger nodes and of its shards' replicas.
 - A ledger node samples clocks from its start, also without a schedule.
-- An oversubscribed node scrubs at a sixteenth of the rate, and takes up to 200 ms longer to notice that it is slow.
+- An oversubscribed node scrubs at a sixteenth of the rate, checks its heap every 200 ms instead of 50, and compares its delays with its peers' every 500 ms.

@@ -15,6 +15,11 @@ public interface Host {
    */
   String OVERSUBSCRIBED_PROPERTY = "rivanne.oversubscribed";
 
+  /** Returns {@link #OVERSUBSCRIBED_PROPERTY}, for code that the simulator does not run. */
+  static boolean isProcessOversubscribed() {
+    return Boolean.getBoolean(OVERSUBSCRIBED_PROPERTY);
+  }
+
   List<EventLoop> getEventLoops();
 
   /** Serves {@code serviceId} on one loop. Until then, connections to it are closed. */

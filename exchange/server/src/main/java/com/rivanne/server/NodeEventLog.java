@@ -1,6 +1,7 @@
 package com.rivanne.server;
 
 import com.rivanne.console.AsyncOutputStream;
+import com.rivanne.transport.Host;
 import com.rivanne.transport.NodeEvent;
 import com.rivanne.transport.RateLimiter;
 import java.time.Clock;
@@ -32,6 +33,7 @@ final class NodeEventLog {
   // One command is an event for each shard that the node leads.
   private static final int OPERATOR_FACTOR = 20;
   private static final long WRITE_INTERVAL_MS = 50;
+  private static final long OVERSUBSCRIBED_WRITE_INTERVAL_MS = 250;
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
@@ -85,12 +87,14 @@ final class NodeEventLog {
 
   /** Writes until the process ends, and once more at an orderly exit. */
   void startWriter() {
+    long intervalMs =
+        Host.isProcessOversubscribed() ? OVERSUBSCRIBED_WRITE_INTERVAL_MS : WRITE_INTERVAL_MS;
     Thread writer =
         new Thread(
             () -> {
               while (true) {
                 writeEvents();
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WRITE_INTERVAL_MS));
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(intervalMs));
               }
             },
             "event-log");

@@ -50,6 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class TopologyReplicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyReplicator.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration OVERSUBSCRIBED_POLL_INTERVAL = Duration.ofSeconds(5);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -95,12 +96,14 @@ public final class TopologyReplicator {
         });
   }
 
-  /** Asks one ledger node each second, on a new thread, until {@link #stopPolling}. */
+  /** Asks one ledger node in each interval, on a new thread, until {@link #stopPolling}. */
   public void startPolling() {
+    Duration interval =
+        Host.isProcessOversubscribed() ? OVERSUBSCRIBED_POLL_INTERVAL : POLL_INTERVAL;
     Runnable poller =
         () -> {
           for (int index = 0; !stopped; index = (index + 1) % ledgerNodes.size()) {
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            LockSupport.parkNanos(interval.toNanos());
             if (!stopped) {
               fetchTopology(List.of(ledgerNodes.get(index)), POLL_TIMEOUT);
             }

@@ -5,6 +5,7 @@ import com.rivanne.transport.ConnectionHandler;
 import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.FrameDecoder;
+import com.rivanne.transport.Host;
 import com.rivanne.transport.IntervalBatcher;
 import com.rivanne.transport.LoopStatistics;
 import com.rivanne.transport.PacedQueue;
@@ -64,6 +65,8 @@ final class NettyEventLoop implements EventLoop {
   private final PollingPolicy pollingPolicy = new PollingPolicy();
   private final IterationProfiler profiler = new IterationProfiler(System.nanoTime());
   private final WriteIntervalController writeIntervalController;
+  private final boolean coalescesTimers = Host.isProcessOversubscribed();
+  private @Nullable TimerCoalescer timerCoalescer;
   private boolean polling;
   // Keeps Netty from blocking in the next iteration.
   private boolean workPending;
@@ -170,6 +173,17 @@ final class NettyEventLoop implements EventLoop {
 
   @Override
   public Timer scheduleRepeating(long delayNs, Runnable task) {
+    if (!coalescesTimers || !TimerCoalescer.canCoalesce(delayNs) || !ioLoop.inEventLoop()) {
+      return startRepeatingTimer(delayNs, task);
+    }
+    if (timerCoalescer == null) {
+      timerCoalescer = new TimerCoalescer();
+      startRepeatingTimer(TimerCoalescer.PERIOD_NS, timerCoalescer::runDueTasks);
+    }
+    return timerCoalescer.addTask(delayNs, () -> runTask(task));
+  }
+
+  private Timer startRepeatingTimer(long delayNs, Runnable task) {
     Future<?> future =
         ioLoop.scheduleWithFixedDelay(() -> runTask(task), delayNs, delayNs, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);

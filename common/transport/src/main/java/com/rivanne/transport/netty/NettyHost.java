@@ -164,7 +164,7 @@ public final class NettyHost implements Host, AutoCloseable {
 
   @Override
   public boolean isOversubscribed() {
-    return Boolean.getBoolean(OVERSUBSCRIBED_PROPERTY);
+    return Host.isProcessOversubscribed();
   }
 
   @Override

@@ -16,10 +16,10 @@ import com.rivanne.replication.peer.PeerChannel;
  * s without its longest sample, so one pause has no effect. A loop's delay is its lateness plus its
  * fastest peer's round trips. A node's is the median of its loops plus the sync. While a loop's
  * last two samples of lateness are both severe, its delay is at least the shorter of them. An
- * oversubscribed host samples the round trips every 250 ms.
+ * oversubscribed host samples the round trips every 500 ms.
  */
 final class DelayMonitor {
-  private static final int OVERSUBSCRIBED_CHECKS_PER_PROBE = 5;
+  private static final int OVERSUBSCRIBED_CHECKS_PER_PROBE = 10;
 
   private final LoopContext context;
   private final int checksPerProbe;

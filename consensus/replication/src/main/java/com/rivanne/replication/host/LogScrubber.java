@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
  */
 final class LogScrubber {
   private static final long STEP_BYTES = 1 << 20;
-  private static final long STEP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long PASS_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop loop;
@@ -20,13 +19,15 @@ final class LogScrubber {
   private final NodeReplicas replicas;
   private final Executor worker;
   private final ScrubPacer pacer;
+  private final long minStepDelayNs;
 
   LogScrubber(LoopContext context, WriteAheadLog log, NodeReplicas replicas) {
     this.log = log;
     this.replicas = replicas;
     loop = context.loop();
     worker = context.host().createWorker("log-scrubber", WorkerKind.BACKGROUND);
-    pacer = new ScrubPacer(loop.getTimeNs(), context.host().isOversubscribed());
+    pacer = new ScrubPacer(loop.getTimeNs());
+    minStepDelayNs = ScrubPacer.getMinStepDelayNs(context.host());
   }
 
   void startScrubbing() {
@@ -36,12 +37,12 @@ final class LogScrubber {
   private void startStep() {
     long logBytes = replicas.getLoads().stream().mapToLong(ReplicaLoad::appendedBytes).sum();
     if (!pacer.admitStep(loop.getTimeNs(), logBytes)) {
-      loop.schedule(STEP_DELAY_NS, this::startStep);
+      loop.schedule(minStepDelayNs, this::startStep);
       return;
     }
     worker.execute(
         () -> {
-          long delayNs = log.scrubNextBatches(STEP_BYTES) ? PASS_DELAY_NS : STEP_DELAY_NS;
+          long delayNs = log.scrubNextBatches(STEP_BYTES) ? PASS_DELAY_NS : minStepDelayNs;
           loop.execute(() -> loop.schedule(delayNs, this::startStep));
         });
   }

@@ -38,6 +38,7 @@ public final class ReplicaHost {
   private static final int TICKS_PER_BATCH = 3;
   // Once a health check has moved this many records, further compactions wait for the next.
   private static final int MAX_MOVED_RECORDS = 1 << 16;
+  private static final int OVERSUBSCRIBED_CHECKS_PER_HEAP_CHECK = 4;
 
   private final LoopContext context;
   private final NodeReplicas nodeReplicas;
@@ -52,9 +53,13 @@ public final class ReplicaHost {
   private List<HostedReplica> flushingReplicas = new ArrayList<>();
   private volatile long logBytes;
   private volatile long sharedCacheBytes;
+  private EventLoop.Timer tickTimer;
+  private int ticksPerTimer = 1;
   private long tickCount;
+  private long healthCheckCount;
   // The sum of the timers' delays since the last health check.
   private long scheduledNs;
+  private long maxBackupCount;
   private int hostNodesRevision = -1;
   private List<Integer> hostNodeIds = List.of();
 
@@ -108,11 +113,7 @@ public final class ReplicaHost {
         ReplicationServiceId.RECOVERY,
         _ -> new RecoveryService(loop, cluster.getConfig(), nodeReplicas));
     nodeReplicas.addHost(loopIndex, this);
-    if (host.isOversubscribed()) {
-      scheduleCoalescedTicks();
-    } else {
-      loop.scheduleRepeating(TICK_NS, () -> onTimer(1));
-    }
+    tickTimer = loop.scheduleRepeating(TICK_NS, this::onTimer);
     if (config.trustRestartedDisk()) {
       trustDisk();
     }
@@ -239,17 +240,17 @@ public final class ReplicaHost {
     context.loop().execute(attach);
   }
 
-  /** Wakes the loop once for each health check, except that an election gets exact ticks. */
-  private void scheduleCoalescedTicks() {
-    int dueTickCount = areLeadersKnown() ? (int) (HEALTH_CHECK_INTERVAL_NS / TICK_NS) : 1;
-    context
-        .loop()
-        .schedule(
-            dueTickCount * TICK_NS,
-            () -> {
-              onTimer(dueTickCount);
-              scheduleCoalescedTicks();
-            });
+  /** Wakes an oversubscribed host once for each health check, but an election gets exact ticks. */
+  private void updateTickTimer() {
+    int newTicksPerTimer =
+        context.host().isOversubscribed() && areLeadersKnown()
+            ? (int) (HEALTH_CHECK_INTERVAL_NS / TICK_NS)
+            : 1;
+    if (newTicksPerTimer != ticksPerTimer) {
+      ticksPerTimer = newTicksPerTimer;
+      tickTimer.cancel();
+      tickTimer = context.loop().scheduleRepeating(ticksPerTimer * TICK_NS, this::onTimer);
+    }
   }
 
   private boolean areLeadersKnown() {
@@ -272,22 +273,27 @@ public final class ReplicaHost {
     tickCount++;
   }
 
-  private void onTimer(int dueTickCount) {
-    scheduledNs += dueTickCount * TICK_NS;
-    int remainingCount = dueTickCount;
+  private void onTimer() {
+    scheduledNs += ticksPerTimer * TICK_NS;
+    int remainingCount = ticksPerTimer;
     do {
       tickReplicas();
     } while (--remainingCount > 0 && areLeadersKnown());
+    updateTickTimer();
     // A starved loop runs few ticks, and must not take longer to give up its leaders.
     if (context.loop().getTimeNs() - delayMonitor.getCheckTimeNs() >= HEALTH_CHECK_INTERVAL_NS) {
       delayMonitor.checkDelays(scheduledNs);
       scheduledNs = 0;
       nodeReplicas.getUploadPacer().sampleLogs(delayMonitor.getCheckTimeNs());
-      HeapBudget budget = checkHeap();
+      if (healthCheckCount++
+              % (context.host().isOversubscribed() ? OVERSUBSCRIBED_CHECKS_PER_HEAP_CHECK : 1)
+          == 0) {
+        maxBackupCount = checkHeap().getMaxBackupCount();
+      }
       long backlogBytes = replicas.stream().mapToLong(HostedReplica::getRunnableBacklogBytes).sum();
       for (HostedReplica replica : replicas) {
         replica.getRaft().setHostNodeIds(getHostNodeIds());
-        replica.getLifecycle().getBackupPin().setMaxBackupCount(budget.getMaxBackupCount());
+        replica.getLifecycle().getBackupPin().setMaxBackupCount(maxBackupCount);
         replica.checkHealth(backlogBytes);
       }
       replicas.stream().filter(HostedReplica::isRemovable).toList().forEach(this::deleteReplica);

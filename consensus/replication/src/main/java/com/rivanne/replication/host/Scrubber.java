@@ -33,12 +33,12 @@ import org.slf4j.LoggerFactory;
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long BYTES_PER_SECOND = 4L << 20;
-  private static final long MIN_STEP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final EventLoop loop;
   private final Topology cluster;
   private final Executor worker;
   private final ScrubPacer pacer;
+  private final long minStepDelayNs;
   // The live list of the loop's replicas, which only the loop reads.
   private final List<HostedReplica> replicas;
   // The unverified extents of currentReplica, which are finished even if it leaves this loop.
@@ -50,11 +50,12 @@ final class Scrubber {
     this.cluster = context.getCluster();
     this.worker = context.host().createWorker("scrubber", WorkerKind.BACKGROUND);
     this.replicas = replicas;
-    pacer = new ScrubPacer(loop.getTimeNs(), context.host().isOversubscribed());
+    pacer = new ScrubPacer(loop.getTimeNs());
+    minStepDelayNs = ScrubPacer.getMinStepDelayNs(context.host());
   }
 
   void startScrubbing() {
-    loop.schedule(MIN_STEP_DELAY_NS, this::startStep);
+    loop.schedule(minStepDelayNs, this::startStep);
   }
 
   private void startStep() {
@@ -79,7 +80,7 @@ final class Scrubber {
             readBytes += verifyNextExtent(replica);
           }
           long delayNs = TimeUnit.SECONDS.toNanos(readBytes) / BYTES_PER_SECOND;
-          loop.execute(() -> loop.schedule(Math.max(MIN_STEP_DELAY_NS, delayNs), this::startStep));
+          loop.execute(() -> loop.schedule(Math.max(minStepDelayNs, delayNs), this::startStep));
         });
   }
 

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class CompatibilityMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompatibilityMonitor.class);
   private static final int CHECKS_PER_REPORT = 2;
-  private static final int REPORT_EXPIRY_IN_CHECKS = 10 * CHECKS_PER_REPORT;
+  private static final int OVERSUBSCRIBED_CHECKS_PER_REPORT = 5;
+  private static final int EXPIRY_IN_REPORTS = 10;
   // Voters notice a failover of the consumer at different times.
   private static final int CONSUMER_GRACE_IN_REPORTS = 10;
   // A voter that trails the commit index by more delays the consumer.
@@ -39,6 +40,7 @@ public final class CompatibilityMonitor {
   private final StateMachineLifecycle lifecycle;
   private final VoterDisks voterDisks;
   private final int maxClusterVersion;
+  private final long checksPerReport;
   private final Map<Integer, PeerSupport> supportByPeerId = new HashMap<>();
   // The commit index at each of the last reports.
   private final long[] recentCommitIndexes = new long[MAX_LAG_IN_REPORTS];
@@ -60,6 +62,10 @@ public final class CompatibilityMonitor {
     this.lifecycle = lifecycle;
     voterDisks = new VoterDisks(binding, raft);
     maxClusterVersion = binding.getContext().config().maxClusterVersion();
+    checksPerReport =
+        binding.getContext().host().isOversubscribed()
+            ? OVERSUBSCRIBED_CHECKS_PER_REPORT
+            : CHECKS_PER_REPORT;
   }
 
   /** Thread-safe. */
@@ -78,7 +84,8 @@ public final class CompatibilityMonitor {
   }
 
   public void onReport(int peerId, ReplicaReport report) {
-    supportByPeerId.put(peerId, new PeerSupport(report, checkCount + REPORT_EXPIRY_IN_CHECKS));
+    supportByPeerId.put(
+        peerId, new PeerSupport(report, checkCount + EXPIRY_IN_REPORTS * checksPerReport));
     clusterVersion = Math.max(clusterVersion, report.clusterVersion());
     StateMachineDriver driver = findDriver();
     if (driver != null) {
@@ -106,7 +113,7 @@ public final class CompatibilityMonitor {
     if (driver != null) {
       driver.getHandle().setMajoritySlow(raft.isLeader() && isMajoritySlow());
     }
-    if (++checkCount % CHECKS_PER_REPORT == 0) {
+    if (++checkCount % checksPerReport == 0) {
       sendReports();
     }
   }
@@ -201,7 +208,7 @@ public final class CompatibilityMonitor {
 
   /** A voter that returns replaces one without space only after it has applied what it missed. */
   private boolean checkLowSpaceVotersNeeded() {
-    int slot = (int) (checkCount / CHECKS_PER_REPORT % MAX_LAG_IN_REPORTS);
+    int slot = (int) (checkCount / checksPerReport % MAX_LAG_IN_REPORTS);
     long dueIndex = recentCommitIndexes[slot];
     recentCommitIndexes[slot] = raft.getCommitIndex();
     if (checkMajorityMissing(dueIndex)) {

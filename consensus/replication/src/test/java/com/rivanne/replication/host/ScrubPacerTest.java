@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class ScrubPacerTest {
   private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final ScrubPacer pacer = new ScrubPacer(0, /* alwaysBusy= */ false);
+  private final ScrubPacer pacer = new ScrubPacer(0);
   private long nowNs;
   private long logBytes;
 

@@ -115,8 +115,7 @@ public final class ClusterClock {
     }
     List<Sample> samples = estimate.samples();
     long nowNs = monotonicClock.getTimeNs();
-    long answeringCount =
-        1 + countNodes(samples.stream().filter(sample -> isRecent(sample, nowNs)));
+    int answeringCount = 1 + countNodes(samples.stream().filter(sample -> isRecent(sample, nowNs)));
     List<GroupSamples> currentGroups = groups;
     return 2 * countAgreeingClocks(samples, true, timeUs, loop) > answeringCount
         && !currentGroups.isEmpty()
@@ -131,7 +130,7 @@ public final class ClusterClock {
     groups = value;
   }
 
-  private long countAgreeingClocks(
+  private int countAgreeingClocks(
       List<Sample> samples, boolean includesThisNode, long timeUs, EventLoop loop) {
     long nowNs = monotonicClock.getTimeNs();
     long offsetUs = getOffsetUs(timeUs);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class SettlementLinks {
   // A replica that trails another by more epochs counts as one that applies no seals.
   private static final int MAX_SEAL_LAG_EPOCHS = 20;
-  private static final int OVERSUBSCRIBED_TICKS_PER_PROBE = 3;
+  private static final int OVERSUBSCRIBED_TICKS_PER_PROBE = 4;
 
   private final EventLoop loop;
   private final ClusterView view;

@@ -16,6 +16,10 @@ import java.util.function.IntFunction;
 
 /** Asks nodes for their status. A node that does not answer is reported as down. Thread-safe. */
 public final class StatusCollector {
+  // One thread makes all TLS handshakes, in turns, so with many nodes each ends late.
+  private static final int MAX_NODE_COUNT_WITHIN_TIMEOUT = 32;
+  private static final Duration HANDSHAKE_ALLOWANCE = Duration.ofMillis(40);
+
   private final OperatorSession session;
   private final Duration timeout;
 
@@ -40,13 +44,19 @@ public final class StatusCollector {
   /** Returns one report for each of {@code nodes}, in their order. */
   public CompletableFuture<List<NodeReport>> sendRequests(
       List<NodeConfig> nodes, StatusRequest request) {
-    return AsyncLoop.collectAll(nodes.stream().map(node -> sendRequest(node, request)).toList());
+    Duration nodeTimeout =
+        timeout.plus(
+            HANDSHAKE_ALLOWANCE.multipliedBy(
+                Math.max(0, nodes.size() - MAX_NODE_COUNT_WITHIN_TIMEOUT)));
+    return AsyncLoop.collectAll(
+        nodes.stream().map(node -> sendRequest(node, request, nodeTimeout)).toList());
   }
 
-  private CompletableFuture<NodeReport> sendRequest(NodeConfig node, StatusRequest request) {
+  private CompletableFuture<NodeReport> sendRequest(
+      NodeConfig node, StatusRequest request, Duration nodeTimeout) {
     Endpoint.Service endpoint = new Endpoint.Service(node.id(), 0, ServiceId.STATUS);
     return session
-        .sendRequest(endpoint, request::writeTo, NodeStatus::readFrom, timeout)
+        .sendRequest(endpoint, request::writeTo, NodeStatus::readFrom, nodeTimeout)
         .handle(
             (status, failure) ->
                 new NodeReport(

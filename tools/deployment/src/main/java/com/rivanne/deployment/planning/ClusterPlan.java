@@ -62,8 +62,12 @@ public record ClusterPlan(
     List<NodeConfig> nodes = new ArrayList<>();
     addNodes(nodes, Role.MATCHING, matchingNodeCount, matchingLoopCount);
     addNodes(nodes, Role.LEDGER, LEDGER_NODE_COUNT, 1);
-    addNodes(
-        nodes, Role.GATEWAY, gatewayCount, machine.getEventLoopCount(Role.GATEWAY, gatewayCount));
+    // Each loop of a gateway pings every matching node.
+    int gatewayLoopCount =
+        machine.isOversubscribed(matchingNodeCount)
+            ? 1
+            : machine.getEventLoopCount(Role.GATEWAY, gatewayCount);
+    addNodes(nodes, Role.GATEWAY, gatewayCount, gatewayLoopCount);
 
     PortAllocator ports = new PortAllocator();
     List<NodeAddresses> addresses = new ArrayList<>();

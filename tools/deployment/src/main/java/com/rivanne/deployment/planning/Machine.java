@@ -47,6 +47,15 @@ public record Machine(int coreCount, long memoryBytes) {
   // journal/decisions/deployment/many-processes.md.
   private static final int MIN_OVERSUBSCRIBED_NODE_COUNT = 24;
 
+  // With the usual thresholds, periodic work would be interpreted for minutes.
+  private static final List<String> OVERSUBSCRIBED_OPTIONS =
+      List.of(
+          "-D" + Host.OVERSUBSCRIBED_PROPERTY + "=true",
+          "-XX:Tier0InvokeNotifyFreqLog=5",
+          "-XX:Tier3InvocationThreshold=40",
+          "-XX:Tier3MinInvocationThreshold=20",
+          "-XX:Tier3CompileThreshold=400");
+
   /** Returns the resources of this process, within its CPU affinity and container limits. */
   public static Machine detectResources() {
     return new Machine(
@@ -92,7 +101,7 @@ public record Machine(int coreCount, long memoryBytes) {
       options.add("-XX:TieredStopAtLevel=1");
     }
     if (isOversubscribed(localNodes)) {
-      options.add("-D" + Host.OVERSUBSCRIBED_PROPERTY + "=true");
+      options.addAll(OVERSUBSCRIBED_OPTIONS);
     }
     options.add(getInitialHeapOption(node, localNodes, cluster, 1));
     options.addAll(getCollectorOptions(node));
@@ -173,8 +182,11 @@ public record Machine(int coreCount, long memoryBytes) {
   }
 
   private boolean isOversubscribed(List<NodeConfig> localNodes) {
-    return countNodes(Role.MATCHING, localNodes)
-        >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount);
+    return isOversubscribed(countNodes(Role.MATCHING, localNodes));
+  }
+
+  boolean isOversubscribed(long matchingNodeCount) {
+    return matchingNodeCount >= Math.max(MIN_OVERSUBSCRIBED_NODE_COUNT, coreCount);
   }
 
   private static long countNodes(Role role, List<NodeConfig> nodes) {
