@@ -1,5 +1,6 @@
 package com.rivanne.fix;
 
+import com.rivanne.fix.session.UnansweredRequests;
 import com.rivanne.client.ClientSession;
 import com.rivanne.fix.market.MarketRequests;
 import com.rivanne.fix.market.MarketWatches;
@@ -65,6 +66,7 @@ final class ActiveSession implements FixEngine.Listener {
   private final SessionOptions options;
   private final StateStore store;
   private final StreamFence fence;
+  private final UnansweredRequests unanswered;
   private final ReportRelay relay;
   private final SessionState initialState;
   private final long historyId;
@@ -105,6 +107,7 @@ final class ActiveSession implements FixEngine.Listener {
     options = venue.getOptions();
     store = venue.getStore();
     fence = venue.getFence();
+    unanswered = venue.getUnansweredRequests();
     relay = venue.getRelay();
     initialState = venue.getLoadedState();
     historyId = venue.getHistoryId();
@@ -112,7 +115,7 @@ final class ActiveSession implements FixEngine.Listener {
         new RecentMessages(
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this, loop::getTimeNs);
-    delivery = new DeliveryTracker(loop, engine, messages, relay, initialState, this::onProbe);
+    delivery = new DeliveryTracker(loop, engine, messages, relay, initialState, unanswered, this::onProbe);
     confirmations = new ConfirmationTracker(loop, relay, delivery, venue.getConfirmedRequests());
     refusals = new RefusalTracker(loop, initialState, options, engine, messages, delivery);
     orderEntry =
@@ -125,6 +128,7 @@ final class ActiveSession implements FixEngine.Listener {
             Fields.getText(logon, Password.FIELD, ""),
             delivery,
             refusals);
+    unanswered.setPendingPredicate(orderEntry::isPending);
     logouts =
         new LogoutHandler(
             loop, engine, messages, delivery, confirmations, this::getOldestPendingSequence);
@@ -200,7 +204,13 @@ final class ActiveSession implements FixEngine.Listener {
     return ready ? requestedReset : null;
   }
 
+  /** The {@linkplain UnansweredRequests#listEarlierTexts earlier requests} come first. */
   void onMessage(String text) {
+    UnansweredRequests.StoredRequest earlier = unanswered.pollEarlierRequest();
+    if (earlier != null) {
+      handleEarlierRequest(earlier);
+      return;
+    }
     if (text.equals(FixFrameDecoder.GARBLED_INPUT)) {
       quarantine.startQuarantine();
       return;
@@ -301,6 +311,7 @@ final class ActiveSession implements FixEngine.Listener {
     if (!orderEntry.hasPendingRequests()) {
       fence.endOwnStream();
     }
+    unanswered.endConnection();
     store.saveState(state);
   }
 
@@ -338,6 +349,24 @@ final class ActiveSession implements FixEngine.Listener {
     if (closed || request.getType().equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
       return;
     }
+    handleRequest(request, message);
+  }
+
+  private void handleEarlierRequest(UnansweredRequests.StoredRequest stored) {
+    Message message = MessageParser.parseStoredRequest(stored.text());
+    if (message != null) {
+      try {
+        handleRequest(
+            new FixRequest(message, stored.sequence(), /* resent= */ true, stored.tradingDay(), /* unsolicitedPossDup= */ false), message);
+      } catch (FieldNotFound | FieldException | UnsupportedMessageType _) {
+        // Its answer would be a Reject, which can name a request only by its MsgSeqNum.
+      }
+    }
+  }
+
+  private void handleRequest(FixRequest request, Message message)
+      throws FieldNotFound, UnsupportedMessageType {
+    unanswered.addRequest(request, message.toRawString());
     if (options.dropCopy() && !request.isStatusRequest()) {
       String text = "a drop copy session accepts only status requests";
       delivery.sendAnswer(

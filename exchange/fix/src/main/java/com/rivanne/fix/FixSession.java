@@ -377,6 +377,7 @@ public final class FixSession {
         String token = Fields.getText(logon, Password.FIELD, "");
         venue.limits().getLostResets().removeSession(token, source.getOptions().name());
         recordLogon();
+        heldMessages.prependMessages(source.getUnansweredRequests().listEarlierTexts());
         active.answerLogon();
         processHeldMessages();
       }

@@ -1,5 +1,6 @@
 package com.rivanne.fix;
 
+import com.rivanne.fix.session.UnansweredRequests;
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
@@ -60,6 +61,7 @@ final class VenueSession implements StateStore.Listener {
   private final ClientSession requests;
   private final ClientSession reports;
   private final StreamFence fence;
+  private final UnansweredRequests unanswered = new UnansweredRequests();
   private final OrderSubmitter submitter;
   private final StateStore store;
   private final ListingBarrier listingBarrier;
@@ -90,7 +92,7 @@ final class VenueSession implements StateStore.Listener {
     submitter = new OrderSubmitter(venue, requests, fence);
     listingBarrier = new ListingBarrier(venue.loop(), requests, listener::onBacklogChange);
     marketWatches = new MarketWatches(venue, token, listener::onFailure);
-    store = new StateStore(venue.loop(), requests, options, fence, this);
+    store = new StateStore(venue.loop(), requests, options, fence, unanswered, this);
   }
 
   EventLoop getLoop() {
@@ -124,6 +126,10 @@ final class VenueSession implements StateStore.Listener {
 
   StreamFence getFence() {
     return fence;
+  }
+
+  UnansweredRequests getUnansweredRequests() {
+    return unanswered;
   }
 
   ListingBarrier getListingBarrier() {
@@ -163,6 +169,8 @@ final class VenueSession implements StateStore.Listener {
   void resetSequences(SessionOptions resetOptions, SessionState state, int confirmedDay) {
     options = resetOptions;
     connectionDay = confirmedDay;
+    // Their answers precede that of the reset on the same connection.
+    unanswered.clearRequests();
     loadedState = state.withSequencesReset();
     getRelay().rewindStream(loadedState.resumePoints().getReportSequences());
     saveInitialState(/* resumesReports= */ true);
@@ -257,6 +265,11 @@ final class VenueSession implements StateStore.Listener {
       if (options.reportStart() == SessionOptions.ReportStart.RESUME) {
         options = options.withReportStart(SessionOptions.ReportStart.OLDEST);
       }
+    }
+    unanswered.applyLogon(options.resetsSequences() || followsLostReset, requests.getLogon().tradingDay());
+    if (options.reportStart() == SessionOptions.ReportStart.NOW) {
+      // An accepted one would count as confirmed, although no report answers it.
+      unanswered.clearRequests();
     }
     if (options.nextExpectedSequence() > 0) {
       loadedState = loadedState.rewindTo(options.nextExpectedSequence());

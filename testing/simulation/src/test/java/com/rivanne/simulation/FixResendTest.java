@@ -25,21 +25,95 @@ class FixResendTest extends FixScenario {
   private static final int ORDER_COUNT = 20;
 
   @Test
-  void shouldAnswerRejectedOrderAfterResetOnlyIfItIsSentAgain() {
+  void shouldRejectOrderAgainIfItIsSentAgainAfterReset() {
     String order = loseRejectionAndResetSequences();
-    assertThat(buyer.received).isEmpty();
 
     assertAnswers(buyer, order, "11=a|150=8|58=invalid_quantity");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A reset discards the resend; see journal/bugs/fix/answers-lost-at-a-reset.md",
-      withExceptions = AssertionError.class)
   void shouldAnswerRejectedOrderAfterReset() {
     loseRejectionAndResetSequences();
 
     assertMessages(buyer.received, "11=a|150=8|58=invalid_quantity");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No gateway has stored it; see journal/bugs/fix/answers-lost-at-a-reset.md",
+      withExceptions = AssertionError.class)
+  void shouldAnswerOrderThatWasLostInTransitAfterReset() {
+    buyer.sendMessage("35=D|11=a|55=SIM0" + TERMS);
+    disconnectBuyer();
+
+    expectMessages(buyer, this::logOnWithReset, "11=a|150=8");
+  }
+
+  @Test
+  void shouldRepeatEachUnconfirmedAnswerAfterResetsUntilItIsConfirmed() {
+    assertAnswers(buyer, "35=D|11=confirmed|55=SIM0|54=1|40=2|44=10|38=0", "150=8");
+    int sequence = buyer.session.getExpectedSenderNum();
+    buyer.dropInput();
+    buyer.sendMessage("35=D|11=a|55=SIM0|54=1|40=2|44=10.001|38=10");
+    buyer.sendMessage("35=D|11=b|55=UNLISTED" + TERMS);
+    buyer.sendMessage("35=F|11=c|41=none|55=SIM0|54=1");
+    buyer.sendMessage("35=D|11=d|55=SIM0" + TERMS);
+    runFor(1);
+    disconnectBuyer();
+    // The answers are lost once more, and the next Logon continues the new numbers.
+    logOnWithReset();
+    buyer.dropInput();
+    runFor(1);
+    disconnectBuyer();
+    buyer.received.clear();
+
+    buyer.setConnecting(true);
+    runFor(5);
+
+    assertThat(buyer.received)
+        .map(message -> selectFields(message, "35=|11=|379=|45=|97=|150=|58="))
+        .containsExactlyInAnyOrder(
+            "35=8|11=a|379=|45=|97=Y|150=8|58=price_off_tick",
+            "35=8|11=b|379=|45=|97=Y|150=8|58=unknown_instrument",
+            "35=j|11=|379=c|45=|97=Y|150=|58=unknown: not repeated, because it may have been"
+                + " answered before; send it again",
+            "35=8|11=d|379=|45=|97=Y|150=0|58=");
+    assertThat(buyer.received)
+        .map(message -> selectFields(message, "17="))
+        .contains("17=R" + sequence + "-a");
+    disconnectBuyer();
+    expectMessages(buyer, this::logOnWithReset);
+  }
+
+  @Test
+  void shouldExecuteNoRefusedRequestAfterReset() {
+    submitCommand(new SetFirmControl(FirmSet.of(1), FirmControl.MAX_ORDER_RATE, 10));
+    buyer.dropInput();
+    for (int index = 0; index < 30; index++) {
+      buyer.sendMessage("35=D|55=SIM0|11=o" + index + TERMS);
+    }
+    runFor(1);
+    disconnectBuyer();
+    buyer.received.clear();
+
+    logOnWithReset();
+    runFor(5);
+
+    assertThat(buyer.received).map(message -> selectFields(message, "11=")).doesNotHaveDuplicates();
+    assertThat(buyer.received)
+        .map(message -> selectFields(message, "150=|58=|97="))
+        .hasSize(30)
+        .containsOnly("150=0|58=|97=Y", "150=8|58=cancelled_before_arrival|97=Y");
+  }
+
+  @Test
+  void shouldNotRepeatAnswerOfClosedDayAfterReset() {
+    buyer.dropInput();
+    assertAnswers(buyer, "35=D|11=a|55=SIM0|54=1|40=2|44=10|38=0");
+    disconnectBuyer();
+    closeFirstDay(false);
+
+    expectMessages(buyer, this::logOnWithReset);
   }
 
   @Test
@@ -169,10 +243,14 @@ class FixResendTest extends FixScenario {
     buyer.sendMessage(order);
     buyer.endConnection(false);
     runFor(3);
+    logOnWithReset();
+    runFor(3);
+    return order;
+  }
+
+  private void logOnWithReset() {
     buyer.resetSequences();
     buyer.setConnecting(true);
     waitUntil(buyer.session::isLoggedOn);
-    runFor(3);
-    return order;
   }
 }

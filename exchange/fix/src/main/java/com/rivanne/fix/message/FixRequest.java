@@ -1,5 +1,6 @@
 package com.rivanne.fix.message;
 
+import quickfix.field.MsgSeqNum;
 import java.util.Arrays;
 import quickfix.Message;
 import quickfix.field.MsgType;
@@ -19,6 +20,7 @@ public final class FixRequest {
   private final String type;
   private final String echoedValues;
   private final int sequence;
+  private final int headerSequence;
   private final boolean resent;
   private final int tradingDay;
   private final boolean possResend;
@@ -27,7 +29,7 @@ public final class FixRequest {
   /**
    * Copies what it needs from {@code message}.
    *
-   * @param sequence its MsgSeqNum
+   * @param sequence its MsgSeqNum, or a negative number in their order if a reset has followed it
    * @param resent whether it precedes this connection's Logon, so that another may have received it
    * @param tradingDay the earliest day on which the initiator can have sent it
    * @param unsolicitedPossDup whether it has PossDupFlag outside a resend that the gateway asked
@@ -36,6 +38,7 @@ public final class FixRequest {
   public FixRequest(
       Message message, int sequence, boolean resent, int tradingDay, boolean unsolicitedPossDup) {
     this.sequence = sequence;
+    headerSequence = sequence < 0 ? Fields.findPositiveInt(message.getHeader(), MsgSeqNum.FIELD) : sequence;
     this.resent = resent;
     this.tradingDay = tradingDay;
     type = Fields.getMessageType(message);
@@ -60,6 +63,15 @@ public final class FixRequest {
 
   public int sequence() {
     return sequence;
+  }
+
+  /** Returns the MsgSeqNum with which the initiator sent it. */
+  public int getHeaderSequence() {
+    return headerSequence;
+  }
+
+  public boolean precedesReset() {
+    return sequence < 0;
   }
 
   public boolean resent() {
@@ -87,6 +99,10 @@ public final class FixRequest {
   public static boolean isCancelType(String type) {
     return type.equals(MsgType.ORDER_CANCEL_REQUEST)
         || type.equals(MsgType.ORDER_MASS_CANCEL_REQUEST);
+  }
+
+  public boolean changesOrders() {
+    return isCancel() || (namesOrder() && !isStatusRequest());
   }
 
   public boolean namesOrder() {

@@ -1,5 +1,6 @@
 package com.rivanne.fix.message;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -69,7 +70,7 @@ public final class MessageParser {
    * the SendingTime in milliseconds since 1970.
    */
   public static long validateLogon(Message logon) throws InvalidFieldException {
-    if (!Fields.getText(logon.getHeader(), BeginString.FIELD, "").equals(DICTIONARY.getVersion())) {
+    if (!hasSupportedVersion(logon)) {
       throw new InvalidFieldException("BeginString (8) must be " + DICTIONARY.getVersion());
     }
     DateCache.clearIfFull();
@@ -89,6 +90,21 @@ public final class MessageParser {
     return sendingTime.toInstant(ZoneOffset.UTC).toEpochMilli();
   }
 
+  /** Returns null unless {@code text} is valid, because a credential can write its stored state. */
+  public static @Nullable Message parseStoredRequest(String text) {
+    DateCache.clearIfFull();
+    try {
+      Message message = parseMessage(text);
+      if (message.getException() != null || !hasSupportedVersion(message)) {
+        return null;
+      }
+      DICTIONARY.validate(message);
+      return message;
+    } catch (InvalidMessage | FieldNotFound | FieldException | IncorrectDataFormat | IncorrectTagValue _) {
+      return null;
+    }
+  }
+
   /**
    * Returns the SendingTime of a Logon that may be invalid, in milliseconds since 1970. Of two
    * clocks that disagree, it takes the earlier, so that no later Logon seems to precede this one.
@@ -105,6 +121,10 @@ public final class MessageParser {
       // Only this gateway's clock is known.
     }
     return time.toInstant(ZoneOffset.UTC).toEpochMilli();
+  }
+
+  private static boolean hasSupportedVersion(Message message) {
+    return Fields.getText(message.getHeader(), BeginString.FIELD, "").equals(DICTIONARY.getVersion());
   }
 
   private static boolean isTimely(LocalDateTime sendingTime) {

@@ -75,8 +75,13 @@ final class DirectAnswers {
     return pendingWeight;
   }
 
+  /** A request that precedes a reset counts as MsgSeqNum 1. */
   int getOldestPendingSequence() {
-    return pendingSequences.isEmpty() ? Integer.MAX_VALUE : pendingSequences.firstKey();
+    return pendingSequences.isEmpty() ? Integer.MAX_VALUE : Math.max(1, pendingSequences.firstKey());
+  }
+
+  boolean isPending(int sequence) {
+    return pendingSequences.containsKey(sequence);
   }
 
   /** Adds a request that names no order. {@link #sendNow} finishes it. */

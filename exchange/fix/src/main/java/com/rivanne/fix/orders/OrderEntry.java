@@ -121,6 +121,11 @@ public final class OrderEntry {
     return failedRequests.listRecentReplaces();
   }
 
+  /** Returns whether the request {@code sequence} is neither accepted nor answered. */
+  public boolean isPending(int sequence) {
+    return answers.isPending(sequence);
+  }
+
   public boolean hasPendingRequests() {
     return getOldestPendingSequence() != Integer.MAX_VALUE;
   }

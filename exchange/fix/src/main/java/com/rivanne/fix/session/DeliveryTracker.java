@@ -50,6 +50,7 @@ public final class DeliveryTracker {
   private final FixEngine engine;
   private final RecentMessages messages;
   private final ReportRelay relay;
+  private final UnansweredRequests unanswered;
   private final Runnable probeListener;
   private final Deque<SentReport> unconfirmedReports = new ArrayDeque<>();
   private ResumePoints confirmedPoints;
@@ -75,12 +76,14 @@ public final class DeliveryTracker {
       RecentMessages messages,
       ReportRelay relay,
       SessionState state,
+      UnansweredRequests unanswered,
       Runnable probeListener) {
     this.probeListener = probeListener;
     this.loop = loop;
     this.engine = engine;
     this.messages = messages;
     this.relay = relay;
+    this.unanswered = unanswered;
     confirmedPoints = state.resumePoints();
     previousReports = state.unconfirmedReports();
     probedAtNs = loop.getTimeNs();
@@ -140,7 +143,8 @@ public final class DeliveryTracker {
 
   /** Sends an answer that the report stream cannot repeat, but a resend of its request can. */
   public void sendAnswer(Message message, FixRequest request) {
-    addUnconfirmedAnswer(request.sequence());
+    addUnconfirmedAnswer(Math.max(1, request.sequence()));
+    unanswered.recordAnswer(request, messages.getNextSenderMsgSeqNum());
     if (request.resent()) {
       message.getHeader().setBoolean(PossResend.FIELD, true);
     }
@@ -196,6 +200,7 @@ public final class DeliveryTracker {
     }
     probe = null;
     confirmedMessageSequence = answered.messageSequence();
+    unanswered.confirmAnswers(confirmedMessageSequence);
     confirmedPoints =
         confirmedPoints.withPoint(answered.reportsEndSequence(), answered.reportSequences());
     unconfirmedReports.removeIf(report -> report.messageSequence() < answered.messageSequence());

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * time. Owned by the event loop.
  *
  * <pre>
- * payload = [0 logonTimeMs:i64 streamFence] sessionState
+ * payload = [0 logonTimeMs:i64 streamFence unansweredRequests] sessionState
  * </pre>
  */
 public final class StateStore {
@@ -36,6 +36,7 @@ public final class StateStore {
   private final String name;
   private final long logonTimeMs;
   private final StreamFence fence;
+  private final UnansweredRequests unanswered;
   private final Listener listener;
   private final ReplicatedCheckpoint checkpoint;
   private ClientSession client;
@@ -48,11 +49,13 @@ public final class StateStore {
       ClientSession client,
       SessionOptions options,
       StreamFence fence,
+      UnansweredRequests unanswered,
       Listener listener) {
     this.client = client;
     name = options.name();
     logonTimeMs = options.sendingTimeMs();
     this.fence = fence;
+    this.unanswered = unanswered;
     this.listener = listener;
     checkpoint =
         new ReplicatedCheckpoint(
@@ -87,7 +90,10 @@ public final class StateStore {
     payload.writeByte(FENCE_MARKER);
     payload.writeLong(logonTimeMs);
     fence.writeTo(payload);
-    state.writeTo(payload);
+    ByteWriter encodedState = new ByteWriter();
+    state.writeTo(encodedState);
+    unanswered.writeTo(payload, CopyRecord.MAX_PAYLOAD_BYTES - payload.getLength() - encodedState.getLength());
+    payload.writeBytes(encodedState);
     SessionState shorterState =
         payload.getLength() > CopyRecord.MAX_PAYLOAD_BYTES ? state.shrinkState() : null;
     if (shorterState != null) {
@@ -119,6 +125,7 @@ public final class StateStore {
     if (reader.readByte() == FENCE_MARKER) {
       previousLogonTimeMs = reader.readLong();
       fence.readFrom(reader);
+      unanswered.readFrom(reader);
     } else {
       reader.setPosition(0);
     }
