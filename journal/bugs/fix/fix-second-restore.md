@@ -21,3 +21,6 @@ allows one, and also requires a trade afterwards. Another independent test (a mo
 restore has used any numbers up to the limit, which reports and gateway failures do without a matching count of the engine's messages. The restored cluster and the Logon are equal in both, so any answer
 is too low for some history, or leaves the session no numbers. An unrequested `ResetSeqNumFlag` in the answer would discard the engine's unanswered requests.
 `ReopenTest.shouldAcceptTheFirstFixLogonAfterASecondRestore` is expected to fail.
+
+A second attempt at the first Logon found nothing either. `shouldContinueAFixSessionAtTheSequenceThatItsLogoutExpects` has the expected failure's history, and shows that the engine gets in by itself at its next attempt.
+A larger constant passes the test, but fails at the next restore in the same way, and uses the numbers up after fewer restores.

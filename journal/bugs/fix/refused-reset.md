@@ -8,8 +8,7 @@ and each attempt was too low for the previous day's number. A test of the connec
 **Fix.** A Logon that is too low resets the session if the history has changed, or if this gateway has received a reset for it that it did not accept. It remembers 4,096 of those.
 After a change of the history, no resent cancel from before that Logon is executed.
 
-**Still open.** If the reset reached no gateway that still runs, the next Logon looks like that of an engine with a stale store, which FIX requires the gateway to refuse.
-`FixReconnectTest.shouldAcceptLogonAfterResetThatReachedNoGateway` is expected to fail. A Logon whose number has already passed the stored one continues the session, and the
+**Still open.** A Logon whose number has already passed the stored one continues the session, and the
 requests that the engine stored below that number get no answer.
 
 **Tests.** `FixReconnectTest.shouldAcceptLogonAfterRefusedReset`, `ReopenTest.shouldContinueAFixSessionThatWasResetInTheAbandonedHistory`.
@@ -25,6 +24,21 @@ If the two clocks disagree, it takes the earlier for the reset's time, so that a
 So its stored cancels now execute, and a new session starts from now, both as if the first Logon had succeeded. The tests are in `FixReconnectTest`: `shouldAcceptLogonAfterResetThatWasInvalid`,
 `shouldAcceptLogonAfterResetThatWasRefusedForItsSendingTime`, `shouldExecuteCancelThatWasStoredBehindRefusedReset` and `shouldStartNewSessionFromNowAfterItsFirstLogonWasRefused`.
 
-**No fix exists for a reset that reached no gateway.** `shouldAcceptLogonAfterResetThatReachedNoGateway` and the end of `shouldForgetARefusedResetOnceAnotherGatewayHasAcceptedALogon` send the same Logon, with `MsgSeqNum` 2,
+**No gateway can recognize a reset that reached none.** `shouldAcceptLogonAfterResetThatReachedNoGateway` and the end of `shouldForgetARefusedResetOnceAnotherGatewayHasAcceptedALogon` send the same Logon, with `MsgSeqNum` 2,
 to a session that has had the same 500 orders. The first expects a reset. The second, an engine that has lost writes, expects the refusal, and loses a fill without it. A reset with a wrong token counts as such a lost one:
 otherwise anyone could make another firm's session accept a stale Logon.
+
+**The lockout now ends without that knowledge.** Both engines got in anyway once their attempts had used enough numbers, which can take all day behind a local TLS proxy that accepts the first Logon while the venue is down.
+A gateway now accepts a Logon that is too low 10 s after its first refusal, if the stored session has not changed; a connected session is saved every 5 s. It then does what is right for both engines: its own numbers continue,
+it asks for all requests and executes none, and any ResendRequest replays the retained reports with `PossResend`. Tag `789=1` proves the reset, and needs neither the wait nor the replay.
+
+| Other option | Why not |
+|---|---|
+| Accept the first attempt | FIX requires that refusal, and a stale standby would displace a connected engine. `shouldAcceptLogonAfterResetThatReachedNoGateway` allows 3 s, so it stays expected to fail. |
+| Remember a reset with a wrong token, for any token | Built first. It covered only that case, and let anyone end another firm's refusal. |
+| Answer with `MsgSeqNum` 1, which only an engine that has reset accepts | An engine that has counted a refusal expects 2, like one that has lost all but its first message |
+| Replay from the requested number | QuickFIX for C++ counts each refusal, and so asks for too little. An engine that has reset would ask for an archived day, and be locked out again. |
+
+**Tests.** `FixReconnectTest.shouldEndLockoutAfterUnknownReset`, `shouldEndLockoutOfStaleEngineWithItsFillAndWithoutItsCancel` and `shouldKeepRefusingLogonThatIsTooLowForConnectedSession`.
+
+**Cost.** The replay includes earlier days that are not archived, so an application must know their `ExecID`s. A forward step of the gateway's clock shortens the wait.
