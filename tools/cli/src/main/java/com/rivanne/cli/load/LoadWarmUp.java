@@ -69,7 +69,7 @@ final class LoadWarmUp {
       var credential =
           new ClientCredential(List.of(gateway, gateway), operator.authority(), "warm-up");
       new StallingLoad(credential, List.of(loop), () -> {}, null, failure)
-          .runWorkload(shortenWorkload(workload), MAX_DURATION);
+          .runWorkload(shortenWorkload(workload), MAX_DURATION, /* hasLongStalls= */ true);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (IOException exception) {

@@ -21,19 +21,38 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.IOUtils;
 
 /**
- * Sends every kind of traffic through a {@link PrivateCluster}, while shards move, sessions
- * reconnect, credit limits change and event loops stall. A ledger node runs {@link LedgerWarmUp}
- * instead. See journal/decisions/performance/deoptimization.md.
+ * Sends bursts through a {@link PrivateCluster}, and every kind of traffic while shards move,
+ * sessions reconnect, credit limits change and event loops stall. A ledger node runs {@link
+ * LedgerWarmUp} instead. See journal/decisions/performance/deoptimization.md.
  */
 public final class NodeWarmUp implements WarmUp {
-  // Each round has a new cluster. The code that the second compiles has thus seen a start and a
-  // shutdown, and survives the end of the warm-up.
-  private static final List<Duration> ROUND_DURATIONS =
-      List.of(Duration.ofSeconds(4), Duration.ofSeconds(10));
+  // Each round has a new cluster. The code that the last compiles has thus seen a start, a shutdown
+  // and faults, and survives the end of the warm-up. The first makes the second fast enough to
+  // reach all its phases.
+  static final List<Round> ROUNDS =
+      List.of(
+          new Round("warm-up-bursts.toml", Duration.ofSeconds(12), /* hasFaults= */ false),
+          new Round("warm-up.toml", Duration.ofSeconds(10), /* hasFaults= */ true),
+          new Round("warm-up-bursts.toml", Duration.ofSeconds(8), /* hasFaults= */ false));
+
   private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(15);
   private static final int WORKLOAD_REPEAT_COUNT = 10;
 
   private final boolean sharedLinks;
+
+  /**
+   * The load of one private cluster.
+   *
+   * @param hasFaults whether it has forced moves, closed sessions, credit limits and long stalls,
+   *     whose retries keep the rate too low for a burst
+   */
+  record Round(String workloadName, Duration duration, boolean hasFaults) {
+    Workload readWorkload() throws IOException {
+      return WorkloadLoader.parseWorkload(
+          workloadName,
+          IOUtils.toString(NodeWarmUp.class.getResource(workloadName), StandardCharsets.UTF_8));
+    }
+  }
 
   /**
    * {@code sharedLinks} must be that of the real cluster, whose transport code is to be compiled.
@@ -48,14 +67,14 @@ public final class NodeWarmUp implements WarmUp {
       LedgerWarmUp.runRounds(directory);
       return;
     }
-    Workload workload = repeatPhases(readWorkload());
-    for (Duration duration : ROUND_DURATIONS) {
-      runRound(role, Files.createTempDirectory(directory, "round-"), workload, duration);
+    for (Round round : ROUNDS) {
+      Workload workload = repeatPhases(round.readWorkload());
+      runRound(role, Files.createTempDirectory(directory, "round-"), workload, round);
     }
   }
 
-  /** Returns nothing if {@code workload} is still running after {@code duration}. */
-  Optional<LoadReport> runRound(Role role, Path directory, Workload workload, Duration duration)
+  /** Returns nothing if {@code workload} is still running after the duration of {@code round}. */
+  Optional<LoadReport> runRound(Role role, Path directory, Workload workload, Round round)
       throws IOException, InterruptedException {
     CompletableFuture<LoadReport> failure = new CompletableFuture<>();
     try (var cluster =
@@ -66,18 +85,14 @@ public final class NodeWarmUp implements WarmUp {
       var credit = new CreditToggler(operator, OPERATOR_TIMEOUT);
       Runnable step =
           () -> {
-            cluster.runStep();
-            credit.runStep();
+            if (round.hasFaults()) {
+              cluster.runStep();
+              credit.runStep();
+            }
           };
       return new StallingLoad(credential, cluster.listEventLoops(), step, auctions, failure)
-          .runWorkload(workload, duration);
+          .runWorkload(workload, round.duration(), /* hasLongStalls= */ round.hasFaults());
     }
-  }
-
-  static Workload readWorkload() throws IOException {
-    String name = "warm-up.toml";
-    return WorkloadLoader.parseWorkload(
-        name, IOUtils.toString(NodeWarmUp.class.getResource(name), StandardCharsets.UTF_8));
   }
 
   private static Workload repeatPhases(Workload workload) {

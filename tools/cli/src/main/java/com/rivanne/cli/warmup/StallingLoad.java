@@ -63,8 +63,8 @@ public final class StallingLoad {
   }
 
   /** Returns nothing if {@code workload} is still running after {@code maxDuration}. */
-  public Optional<LoadReport> runWorkload(Workload workload, Duration maxDuration)
-      throws InterruptedException {
+  public Optional<LoadReport> runWorkload(
+      Workload workload, Duration maxDuration, boolean hasLongStalls) throws InterruptedException {
     try (var loadLoops =
         NettyEventLoops.createForClient(
             "load", 1, credential.authority(), failure::completeExceptionally)) {
@@ -85,15 +85,15 @@ public final class StallingLoad {
       for (int step = 1; !report.isDone() && System.nanoTime() - deadlineNs < 0; step++) {
         Thread.sleep(STEP_INTERVAL);
         stepListener.run();
-        stallLoop(loops, step);
+        stallLoop(loops, step, hasLongStalls);
       }
       return report.isDone() ? Optional.of(report.join()) : Optional.empty();
     }
   }
 
   /** The loops get the long stalls in turn, and the short ones at random. */
-  private void stallLoop(List<EventLoop> loops, int step) {
-    boolean isLong = step % STEPS_PER_LONG_STALL == 0;
+  private void stallLoop(List<EventLoop> loops, int step, boolean hasLongStalls) {
+    boolean isLong = hasLongStalls && step % STEPS_PER_LONG_STALL == 0;
     int loopIndex =
         isLong ? step / STEPS_PER_LONG_STALL % loops.size() : random.nextInt(loops.size());
     long stallNs = (isLong ? LONG_STALL : SHORT_STALL).toNanos();
