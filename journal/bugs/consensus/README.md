@@ -1,6 +1,6 @@
 # Bugs: Raft, membership and replica hosting
 
-- [Two processes of one node can both exit](both-processes-exit.md)
+- [Two processes of one node could both exit](both-processes-exit.md)
 - [Two voters waited for a deleted learner](deleted-learner.md)
 - [A single process exited as a duplicate after a crash loop and `trust`](false-retirement.md)
 - [A forgotten process voted with peers that knew no boot of its node](forgotten-process.md)

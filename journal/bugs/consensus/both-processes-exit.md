@@ -1,4 +1,4 @@
-# Two processes of one node can both exit
+# Two processes of one node could both exit
 
 **Fixed.** Found by an independent test of boots (a model). In [six trials](../../runs/break-boots-and-upgrade.md) with a copy of a node at its own address, both processes exited once,
 and both still ran after 40 s twice. No order was lost.
@@ -30,6 +30,9 @@ An announcement of the killed process that arrived late would explain the latter
 **Tests.** `DuplicateProcessTest.shouldKeepOneProcessOfANodeThatHostsTwoGroups`, `shouldKeepTheOriginalIfTheProcessThatSupersededItHasEnded`, `shouldStopOneOfTwoProcessesThatDismissEachOther` and
 `shouldStopOneOfTwoProcessesThatTakeAllPeersInTurn`. `SafetyChecker` refuses two exits that cause each other. `assertOriginalCompletesNoQuorum` had required the exit on the mere sight of a higher boot,
 which is the bug. It now requires that the original waits in its handshake, and exits once the duplicate has answered.
+
+**On real processes,** with 8 shards and a copy at its own address, exactly one of the two exited in 6 of 6 trials, 6 to 9 s after the copy's `up`.
+A copy that reached one peer exited both times. One that reached both peers remained in 2 of 4, so the survivor need not be the original.
 
 **Cost.** A handshake has 24 more bytes. An exit takes three changes of a peer's connection, in which the two may supersede each other once more.
 

@@ -9,7 +9,7 @@
   With its log, it would have granted every vote that the other grants, so the election is one that the intact replica would have allowed.
 - **Tests.** `CorruptionRepairTest.shouldElectALeaderWithOneSnapshotCorruptAndAnotherDiskEmpty`, `LostSnapshotTest`, and `boots.pml` with `SNAPSHOTS`.
 - **Cost.** Two varints in each vote and handshake.
-- **Wrong guess.** The first model and the first random test allowed lost snapshots beside an *old* disk, and both lost an entry. The model's trace does not use the new rule: one damaged and one old replica are a majority with lost data, which the fault model excludes.
+- **Wrong guess.** The first model and the first random test allowed lost snapshots beside an *old* disk, and both lost an entry. The model's trace does not use the new rule, and the random test fails without that rule too: one damaged and one old replica are a majority with lost data, which the fault model excludes.
   The replica could refuse candidates behind its lost log, but a reboot of all three would then halt whenever that log has an uncommitted tail. Both checks now use empty disks only.
 
 **Open.** If the log without a snapshot is longer than the third replica's, its tail may be committed, so the shard still halts, and `recover` applies. A kill under load can leave that state.
