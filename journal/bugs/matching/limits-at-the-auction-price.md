@@ -47,7 +47,7 @@ An order is cancelled only if, on a current count, it would exceed a limit at th
 
 - The book stops changing at the end, so that the wait is finite. That is a new phase, which every interface must show.
 - Credit that was taken at one price is returned when the price falls.
-- Market buys are cancelled one at a time, with a price that is updated in less than linear time.
+- Market buys are cancelled one at a time, with a price that is updated in less than linear time. `AuctionPricer` has [since gained that](sweeps-did-not-yield.md) for market buys, but not for cancelled sells.
 - Each order stores its traded value, also in snapshots.
 - One request reserves a firm's credit for all of a shard's auctions.
 - While a shard is down, no count can decide some orders. The auction, and so the day close, must then wait, or the order must trade unchecked. That choice comes first.

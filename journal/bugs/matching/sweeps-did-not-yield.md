@@ -30,12 +30,23 @@ and queries a sweeping replace. `MarketResumptionTest` asks for a book during a 
 
 **Cost.** A sweep takes one iteration of its loop for each step, so it takes longer beside a busy shard. Queries of its shard wait as long.
 
+`ShardBenchmark` ran with both builds in one JVM, which alternated between them every 100,000 requests. The load average was over 100, where separate runs differed tenfold.
+Each row is one JVM, with other seeds for the two builds, and the mean of three times 2,000,000 requests. So a cost below about a tenth is neither shown nor excluded.
+
+| Traffic | CPU time before, after (ns a request) | Allocation before, after (B a request) |
+|---|---|---|
+| `OPEN` | 276, 245 | 10.0, 7.9 |
+| `OPEN` | 213, 213 | 10.1, 9.6 |
+| `DEEP_SWEEPS` | 272, 296 | 10.8, 9.9 |
+| `DEEP_SWEEPS` | 362, 374 | 11.0, 9.3 |
+
 ## What still does not yield
 
 | Work | Linear in | Why it stays |
 |---|---|---|
 | A [compaction](books-never-shrank.md) | At most 524,288 orders | In steps, the shard would stop for longer and keep both copies for longer, just when the heap is full |
 | The checks of an order with self-trade prevention, or of one that reaches orders outside a band | The orders or levels that it reaches, which are only read | Limits and credit call them in the middle of a decision |
+| Doubling the buffer of the open epoch's fills | Those fills | Not tried. In a profile of the sweep above, two loops had no other sample for 0.25 s around it. |
 | An auction's indication | The crossed levels | It is computed outside the log, so the book would change between two steps |
 | Publishing a book at the start and end of an auction; listing its market buys if their value is too large | Its levels; those orders | Not tried |
 
