@@ -7,4 +7,5 @@
 - **Test.** `MachineTest.shouldFixEveryHeapOfAFullSizeCluster`.
 - **Cost.** The default cluster on 128 GiB touches 57 GiB at its start instead of 35.5.
 - **Rejected.** Growth without `AlwaysPreTouch`: the pause copies into the new pages, and so touches them all the same.
-- **Still open.** A cluster with fewer shards starts with proportionally less, so that a trial does not take the machine. Its heaps can still grow.
+- **Still open.** A cluster with fewer shards starts with proportionally less, so that a trial does not take the machine. Its heaps can still grow. Two rules were considered, and neither was built.
+  The whole heap at any shard count would make the manual's first steps, `up --shards 4`, touch 57 GiB of 128. A fixed heap that is scaled to the shards would turn the pause into refused orders, and could keep a stored cluster from starting.

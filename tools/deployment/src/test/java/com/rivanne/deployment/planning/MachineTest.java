@@ -76,6 +76,22 @@ class MachineTest {
     assertThat(readSizeMib(new Machine(2, 2L << 30), "-Xmx", 64)).isGreaterThanOrEqualTo(512);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 31, 32, 192})
+  void shouldReducePeriodicWorkOnlyWithAMatchingNodeForEachCore(int matchingNodeCount) {
+    var plan = new ClusterPlan(64, matchingNodeCount, 2, 1, List.of());
+    ClusterConfig config = plan.createDeployment(machine).config();
+    boolean expectedReduction = matchingNodeCount >= machine.coreCount();
+
+    for (NodeConfig node : config.nodes()) {
+      List<String> options = machine.getJvmOptions(node, config.nodes(), config);
+      assertThat(options.contains("-Drivanne.oversubscribed=true"))
+          .as(node.name())
+          .isEqualTo(expectedReduction);
+    }
+    assertThat(config.nodes().getLast().eventLoopCount()).isEqualTo(expectedReduction ? 1 : 3);
+  }
+
   private int readSizeMib(String prefix, int shardCount) {
     return readSizeMib(machine, prefix, shardCount);
   }
