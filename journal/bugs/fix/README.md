@@ -73,3 +73,4 @@
 - [Tag 7005 was ignored behind a repeating group](trading-day-tag-behind-a-group.md)
 - [A FIX engine that the venue had logged out lost its orders at a silent gateway](engine-waits-for-a-silent-gateway.md)
 - [Unanswered requests get no answer after a sequence reset](answers-lost-at-a-reset.md)
+- [A new FIX order is refused while its clock is behind the close](new-order-behind-the-close.md)
