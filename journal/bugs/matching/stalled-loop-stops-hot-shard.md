@@ -30,7 +30,7 @@ The timeouts of a socket's moves are gone with the moves.
 `NettySocketLeaseTest` stalls, congests and closes real sockets. The simulator's `LOOP_STALL` runs the same `SocketLease`.
 
 **Result.** On CPUs that other work shared, the tester's script gave 2.17 s before and 0.65 s after this fix alone; its limit is 1 s. With [sweeps that yield](sweeps-did-not-yield.md) too, at load averages of 80 to 150,
-nine runs gave 0.15 to 1.09 s, and two were over the limit. Without the sweep it gave 0.10 and 0.12 s. During the one delay that I profiled, of 0.55 s, the hot loop kept applying the burst, but had only about a quarter of the expected samples.
+eleven runs gave 0.15 to 1.09 s, and two were over the limit. Without the sweep it gave 0.10 and 0.12 s. During the one delay that I profiled, of 0.55 s, the hot loop kept applying the burst, but had only about a quarter of the expected samples.
 The two longest delays are not explained, and an idle machine was not tried.
 
 **Cost.** A stall delays the hot shard once, by up to 50 ms, and it then has only its own loop. The owner copies its input once more, and has a timer for each draft.
