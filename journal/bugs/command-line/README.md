@@ -20,3 +20,4 @@
 - [`status` in an outdated directory reported a healthy shard as lost](status-with-an-outdated-directory.md)
 - [The cut last row of a CSV file was executed](truncated-rows.md)
 - [Pages of the manual contradicted each other](contradictions-in-the-manual.md)
+- [`statement` copied the configuration for each row](configuration-for-each-row.md)

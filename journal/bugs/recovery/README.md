@@ -23,3 +23,5 @@
 - [Restores of two backups shared IDs after one recovery between them](restores-of-two-backups.md)
 - [Restores shared order IDs after recoveries](sequence-clock.md)
 - [`recover` called a starting node down](recover-during-a-start.md)
+- [`recover` waited for a step that could no longer complete](outdated-recovery-plans.md)
+- [`status` blamed the network for an unfinished recovery](status-during-a-rebuild.md)

@@ -27,6 +27,8 @@ public final class OperatorSession {
   private final EventLoop loop;
   // The source of firms and instruments, once a listing has been added. Guarded by this.
   private @Nullable ListingReconciler reconciler;
+  // Commands read the configuration for each row that they print. Guarded by this.
+  private @Nullable MergedConfig merged;
   // Owned by the loop.
   private final Map<Endpoint.Service, ConnectionPool> pools = new HashMap<>();
 
@@ -41,7 +43,12 @@ public final class OperatorSession {
       return current;
     }
     ClusterConfig listed = reconciler.getConfig();
-    return current.withReferenceData(listed.instruments(), listed.firmCount());
+    if (merged == null || !merged.isBuiltFrom(current, listed)) {
+      merged =
+          new MergedConfig(
+              current, listed, current.withReferenceData(listed.instruments(), listed.firmCount()));
+    }
+    return merged.config();
   }
 
   /** Returns the rows of the instrument file, which the cluster may not have. */
@@ -78,5 +85,13 @@ public final class OperatorSession {
 
   private ConnectionPool createPool(Endpoint.Service endpoint) {
     return new ConnectionPool(loop, endpoint, () -> getConfig().getNodeName(endpoint.nodeId()));
+  }
+
+  private record MergedConfig(ClusterConfig topology, ClusterConfig listing, ClusterConfig config) {
+    // An unchanged source returns the same instance, and equals would visit every instrument.
+    @SuppressWarnings("ReferenceEquality")
+    boolean isBuiltFrom(ClusterConfig otherTopology, ClusterConfig otherListing) {
+      return topology == otherTopology && listing == otherListing;
+    }
   }
 }

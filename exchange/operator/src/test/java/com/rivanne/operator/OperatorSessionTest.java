@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.ClusterConfig;
 import com.rivanne.cluster.NodeConfig;
 import com.rivanne.cluster.Role;
+import com.rivanne.cluster.control.Listing;
+import com.rivanne.cluster.control.ShardListing;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.testkit.SimulatedHost;
 import com.rivanne.testkit.Simulator;
@@ -42,6 +44,17 @@ class OperatorSessionTest {
     assertThat(awaitCompletion(first)).isCompletedWithValue(1);
     assertThat(awaitCompletion(sendNumber(3))).isCompletedWithValue(3);
     assertThat(connectionCount).isEqualTo(2);
+  }
+
+  @Test
+  void shouldBuildItsConfigurationOnlyAfterAChange() {
+    session.addListing(new ShardListing(0, 5, List.of(), Listing.EMPTY));
+    ClusterConfig first = session.getConfig();
+    assertThat(session.getConfig()).isSameAs(first);
+
+    session.addListing(new ShardListing(0, 9, List.of(), Listing.EMPTY));
+
+    assertThat(session.getConfig().firmCount()).isEqualTo(9);
   }
 
   @Test

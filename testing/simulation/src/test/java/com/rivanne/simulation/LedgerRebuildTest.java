@@ -82,6 +82,9 @@ class LedgerRebuildTest {
             new LedgerClient(scenario.operator, timeout).proposeCommand(command));
     scenario.waitUntil(() -> calls.stream().allMatch(CompletableFuture::isDone));
     assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(scenario.describeProblems())
+        .anyMatch(problem -> problem.contains("repeat 'rivanne recover --accept-data-loss'"))
+        .noneMatch(problem -> problem.contains("cannot reach the leader of the ledger"));
 
     RecoveryPlan plan = scenario.createRecovery().createPlan();
     assertThat(plan.continuesRebuild()).isTrue();

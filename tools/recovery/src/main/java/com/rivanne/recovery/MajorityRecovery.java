@@ -16,6 +16,7 @@ import com.rivanne.recovery.RecoveryPlan.Survivor;
 import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.replicationapi.RecoveryRequest.Step;
 import com.rivanne.replicationapi.RecoveryResponse;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,6 +63,7 @@ public final class MajorityRecovery {
       Comparator.comparingLong(RecoveryResponse::lastLogTerm)
           .thenComparingLong(RecoveryResponse::lastLogIndex);
   private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
+  private static final int MAX_PLAN_COUNT = 10;
 
   private final RecoveryClient client;
   private final ClusterHistory history;
@@ -73,9 +75,40 @@ public final class MajorityRecovery {
     this.waiter = waiter;
   }
 
+  /** Sees each plan before it is carried out, and throws to prevent that. */
+  @FunctionalInterface
+  public interface PlanCheck {
+    void checkPlan(RecoveryPlan plan) throws IOException;
+  }
+
+  /**
+   * Carries out a plan, and a new one whenever a change of leader outdates it. A forced leader
+   * steps down if it hears no follower for an election timeout, and its group may or may not elect
+   * another.
+   */
+  public void recoverGroups(PlanCheck check) throws IOException {
+    boolean hasExecutedPlan = false;
+    for (int attemptCount = 1; true; attemptCount++) {
+      try {
+        RecoveryPlan plan = createPlan();
+        if (hasExecutedPlan && plan.refusals().isEmpty() && plan.isEmpty()) {
+          return;
+        }
+        check.checkPlan(plan);
+        hasExecutedPlan = true;
+        executePlan(plan);
+        return;
+      } catch (OutdatedPlanException exception) {
+        if (attemptCount == MAX_PLAN_COUNT) {
+          throw exception;
+        }
+      }
+    }
+  }
+
   /** Examines the cluster without changing any group's history. */
   public RecoveryPlan createPlan() {
-    ClusterStatus status = client.collectStatus();
+    ClusterStatus status = client.collectStatusAfterCopies();
     List<GroupView> lostShards =
         status.getShards().stream().filter(GroupView::isMajorityLost).toList();
     long rebuildEpoch = readRebuildEpoch(status);

@@ -7,6 +7,7 @@ import com.rivanne.operator.AsyncLoop;
 import com.rivanne.operator.OperatorException;
 import com.rivanne.operator.OperatorSession;
 import com.rivanne.operator.status.ClusterStatus;
+import com.rivanne.operator.status.GroupView;
 import com.rivanne.operator.status.StatusCollector;
 import com.rivanne.replicationapi.RecoveryRequest;
 import com.rivanne.replicationapi.RecoveryResponse;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 /** Sends {@link RecoveryRequest}s and waits for their responses. Not for use on an event loop. */
 final class RecoveryClient {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PLAN_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final OperatorSession session;
@@ -41,10 +43,29 @@ final class RecoveryClient {
     waiter.awaitResult(new AccessClient(session, stepTimeout).closeVenue());
   }
 
-  /** Repeats {@code request} until {@code node} reports it as done. */
+  /**
+   * Returns the status once every forced leader, also of an earlier run, has taken office or given
+   * up, or else after the timeout of a step.
+   */
+  ClusterStatus collectStatusAfterCopies() {
+    EventLoop loop = session.getEventLoop();
+    long startNs = loop.getTimeNs();
+    ClusterStatus status = collectStatus();
+    while (loop.getTimeNs() - startNs < stepTimeout.toNanos()
+        && (status.getLedger().isCopyingFromForcedLeader()
+            || status.getShards().stream().anyMatch(GroupView::isCopyingFromForcedLeader))) {
+      waiter.awaitResult(AsyncLoop.waitFor(loop, POLL_INTERVAL));
+      status = collectStatus();
+    }
+    return status;
+  }
+
+  /** Repeats {@code request} until {@code node}, whose group has no leader, reports it as done. */
   RecoveryResponse runStep(NodeConfig node, RecoveryRequest request) {
     return pollUntilDone(
-        request, () -> Optional.of(waiter.awaitResult(sendRequest(node, request))));
+        request,
+        () -> Optional.of(waiter.awaitResult(sendRequest(node, request))),
+        group -> group.findLeader().isPresent());
   }
 
   /** Repeats {@code request} until a leader of {@code minTerm} or later reports it as done. */
@@ -55,7 +76,10 @@ final class RecoveryClient {
   /** Repeats {@code request} until a leader reports it as done, with an expected response. */
   RecoveryResponse runStepOnLeader(
       RecoveryRequest request, Predicate<RecoveryResponse> isExpected) {
-    return pollUntilDone(request, () -> sendToLeader(request).filter(isExpected));
+    return pollUntilDone(
+        request,
+        () -> sendToLeader(request).filter(isExpected),
+        group -> group.isMajorityLost() && !group.isCopyingFromForcedLeader());
   }
 
   /** Sends {@code request} once, and returns whether a leader has reported it as done. */
@@ -77,13 +101,24 @@ final class RecoveryClient {
   }
 
   private RecoveryResponse pollUntilDone(
-      RecoveryRequest request, Supplier<Optional<RecoveryResponse>> attempt) {
+      RecoveryRequest request,
+      Supplier<Optional<RecoveryResponse>> attempt,
+      Predicate<GroupView> preventsStep) {
     EventLoop loop = session.getEventLoop();
     long startNs = loop.getTimeNs();
+    long checkTimeNs = startNs;
     while (loop.getTimeNs() - startNs < stepTimeout.toNanos()) {
       Optional<RecoveryResponse> response = attempt.get().filter(RecoveryResponse::done);
       if (response.isPresent()) {
         return response.get();
+      }
+      if (loop.getTimeNs() - checkTimeNs >= PLAN_CHECK_INTERVAL.toNanos()) {
+        if (preventsStep.test(collectStatus().getGroup(request.groupId()))) {
+          throw new OutdatedPlanException(
+              "the leader of %s changed before step %s; check 'rivanne status' and try again"
+                  .formatted(GroupNames.getDisplayName(request.groupId()), request.step()));
+        }
+        checkTimeNs = loop.getTimeNs();
       }
       waiter.awaitResult(AsyncLoop.waitFor(loop, POLL_INTERVAL));
     }

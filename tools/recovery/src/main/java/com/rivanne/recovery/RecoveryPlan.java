@@ -18,6 +18,11 @@ public record RecoveryPlan(List<Survivor> survivors, long settledEpoch, List<Str
     return survivors.isEmpty() && settledEpoch > 0;
   }
 
+  /** Returns whether there is nothing to recover. */
+  public boolean isEmpty() {
+    return survivors.isEmpty() && !continuesRebuild();
+  }
+
   /**
    * The replica whose log becomes the history of {@code groupId}, and the result of its dry run.
    *

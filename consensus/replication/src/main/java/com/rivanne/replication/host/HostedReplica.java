@@ -145,12 +145,14 @@ final class HostedReplica implements ApplyScheduler.Applier {
   }
 
   ReplicaStatus getStatus() {
+    StateMachineDriver driver = lifecycle.getDriver();
     return new ReplicaStatus(
         groupId,
         raft.getStatus(),
         lifecycle.getAppliedIndex(),
         isCaughtUp(),
         raft.isLeader() && !isNewLeader(),
+        driver != null && driver.getMachine().needsOperatorEntries(),
         getDiskCondition(),
         compatibility.getStatus());
   }

@@ -9,6 +9,7 @@ import com.rivanne.replicationapi.DiskCondition;
  *
  * @param caughtUp whether the state machine runs and has applied nearly all committed entries
  * @param leading whether it leads and has applied every entry of earlier terms
+ * @param needsOperatorEntries whether its state machine waits for the rest of a forced recovery
  */
 public record ReplicaStatus(
     int groupId,
@@ -16,5 +17,6 @@ public record ReplicaStatus(
     long appliedIndex,
     boolean caughtUp,
     boolean leading,
+    boolean needsOperatorEntries,
     DiskCondition disk,
     Compatibility compatibility) {}

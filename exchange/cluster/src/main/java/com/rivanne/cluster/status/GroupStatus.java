@@ -44,12 +44,19 @@ public record GroupStatus(
     ELECTION,
     CATCH_UP,
     /** Is newly formatted, and counts as damaged until every voter has confirmed a new group. */
-    NEW_GROUP
+    NEW_GROUP,
+    /** Belongs to a ledger that waits for {@code rivanne recover} to supply its missed epochs. */
+    REBUILD
   }
 
   /** Returns whether the replica is damaged, and its group is known not to be new. */
   public boolean hasLostData() {
     return damaged && phase != Phase.NEW_GROUP;
+  }
+
+  /** Returns whether the replica leads or follows a leader, which may not be serving yet. */
+  public boolean knowsLeader() {
+    return phase == Phase.SERVING || phase == Phase.CATCH_UP || phase == Phase.REBUILD;
   }
 
   static GroupStatus readFrom(ByteReader reader) {

@@ -104,7 +104,12 @@ public final class ReplicaStatusSource implements StatusSource {
     RaftStatus raft = replica.raft();
     Phase phase =
         switch (raft.waitReason()) {
-          case NONE -> replica.caughtUp() ? Phase.SERVING : Phase.CATCH_UP;
+          case NONE -> {
+            if (!replica.caughtUp()) {
+              yield Phase.CATCH_UP;
+            }
+            yield replica.needsOperatorEntries() ? Phase.REBUILD : Phase.SERVING;
+          }
           case HANDSHAKE -> Phase.HANDSHAKE;
           case MAJORITY_DAMAGED -> Phase.MAJORITY_DAMAGED;
           case NEW_GROUP -> Phase.NEW_GROUP;

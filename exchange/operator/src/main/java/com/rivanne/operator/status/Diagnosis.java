@@ -142,7 +142,7 @@ final class Diagnosis {
     GroupView ledger = status.getLedger();
     boolean ledgerUnreachable = report.status() != null && report.status().ledgerUnreachable();
     if (ledger.isDisconnectedFromLeader(node)
-        || (ledgerUnreachable && ledger.findLeader().isPresent())) {
+        || (ledgerUnreachable && ledger.findLeader().isPresent() && !ledger.isRebuilding())) {
       problems.add(node.name() + " cannot reach the leader of the ledger");
     }
   }
@@ -215,6 +215,9 @@ final class Diagnosis {
         (cause, numbers) -> problems.add("no leader for " + formatShards(numbers) + ": " + cause));
     if (status.getLedger().findLeader().isEmpty()) {
       problems.add("no leader for the ledger: " + explainMissingLeader(status.getLedger()));
+    } else if (status.getLedger().isRebuilding()) {
+      problems.add(
+          "the recovery of the ledger is unfinished; unless it still runs, repeat 'rivanne recover --accept-data-loss'");
     }
   }
 
@@ -234,6 +237,9 @@ final class Diagnosis {
     int majority = group.members().size() / 2 + 1;
     List<NodeConfig> missingNodes = new ArrayList<>(findMissingNodes(group));
     String unresponsiveNames = formatNodes(missingNodes);
+    if (group.isCopyingFromForcedLeader()) {
+      return "the replicas that lost their data are copying it from the survivor";
+    }
     if (group.isMajorityLost()) {
       return explainLostMajority(group);
     }

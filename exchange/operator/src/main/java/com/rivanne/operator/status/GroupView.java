@@ -98,6 +98,23 @@ public record GroupView(
             || isMajorityDamagedOrAbsent());
   }
 
+  /**
+   * Returns whether the majority is lost, but a forced leader is copying its data to the others. It
+   * counts as the leader once a majority has them.
+   */
+  public boolean isCopyingFromForcedLeader() {
+    return isMajorityLost()
+        && !findMembers(status -> !status.damaged() && status.knowsLeader()).isEmpty();
+  }
+
+  /** Returns whether this is the ledger, and its leader waits for {@code rivanne recover}. */
+  boolean isRebuilding() {
+    return findLeader()
+        .map(answers::get)
+        .filter(leader -> leader.phase() == GroupStatus.Phase.REBUILD)
+        .isPresent();
+  }
+
   /** An intact replica with other voters shows that the membership may be superseded. */
   private boolean isMajorityDamagedOrAbsent() {
     int lostCount = findMembers(GroupStatus::hasLostData).size() + absentVoterIds.size();

@@ -44,14 +44,15 @@ public final class RecoverCommand extends ClusterCommand {
       waitForDiskReads(connection);
       var recovery =
           new MajorityRecovery(connection.getSession(), CompletableFuture::join, timeout);
-      RecoveryPlan plan = recovery.createPlan();
-      ReplacementCheck.checkReplacements(connection, plan);
-      checkPlan(plan);
-      printPlan(plan);
-      if (!confirmed) {
-        throw new CommandException("no data was changed; add --accept-data-loss to continue");
-      }
-      recovery.executePlan(plan);
+      recovery.recoverGroups(
+          plan -> {
+            ReplacementCheck.checkReplacements(connection, plan);
+            checkPlan(plan);
+            printPlan(plan);
+            if (!confirmed) {
+              throw new CommandException("no data was changed; add --accept-data-loss to continue");
+            }
+          });
     }
     getErr()
         .println(
@@ -79,7 +80,7 @@ public final class RecoverCommand extends ClusterCommand {
           "recovery could revise a settled epoch; see docs/operators/recovery.md:\n  "
               + String.join("\n  ", plan.refusals()));
     }
-    if (plan.survivors().isEmpty() && !plan.continuesRebuild()) {
+    if (plan.isEmpty()) {
       throw new CommandException(
           "no group has a majority that runs without its data; start or replace dead nodes first");
     }
