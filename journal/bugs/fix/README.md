@@ -74,3 +74,4 @@
 - [A FIX engine that the venue had logged out lost its orders at a silent gateway](engine-waits-for-a-silent-gateway.md)
 - [Unanswered requests get no answer after a sequence reset](answers-lost-at-a-reset.md)
 - [A new FIX order is refused while its clock is behind the close](new-order-behind-the-close.md)
+- [A delayed and refused Logon cancelled the session's orders at once](refused-logon-ended-grace-period.md)

@@ -435,10 +435,12 @@
     cancel-on-disconnect. After unverified, its frames stop no running period. After absent, it does not count
     as a connection, as of absentMs earlier. present ends both. dismissed is absent for a client that the relay
     has sent to another gateway. A relay also sends present before its Logon: after any dismissal of its
-    client, no period starts while a gateway is silent, for up to 60 s.
+    client, no period starts while a gateway is silent, for up to 60 s. It sends provisional instead for a
+    client that it may still refuse. Until present, that connection delays a cancellation, but neither it nor
+    its close changes a running period.
   -->
   <sbe:message name="Presence" id="23" sinceVersion="1" description="Client: what a relay with cancel-on-disconnect knows of its own client. It has no answer">
-    <field name="state" id="1" type="uint8" description="0 present, 1 unverified, 2 absent, 3 dismissed"/>
+    <field name="state" id="1" type="uint8" description="0 present, 1 unverified, 2 absent, 3 dismissed, 4 provisional"/>
     <field name="absentMs" id="2" type="uint16" description="If absent, the time since the disconnect; at most 60,000"/>
   </sbe:message>
 

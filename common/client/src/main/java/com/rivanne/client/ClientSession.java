@@ -62,7 +62,8 @@ public final class ClientSession {
       List<Endpoint.ClientPort> gateways,
       String token,
       ClientOptions options,
-      SessionListener listener) {
+      SessionListener listener,
+      boolean provisional) {
     this.resources = resources;
     this.listener = listener;
     this.options = options;
@@ -72,9 +73,13 @@ public final class ClientSession {
     link = new GatewayLink(resources, gateways, options, standbyKeeper, new LinkHandler());
     logon = new SessionLogon(resources, link, token, streamId, new LogonListener());
     logon.setCancelOnDisconnect(options.cancelOnDisconnect());
+    logon.setProvisional(provisional);
     subscriptions = new SessionSubscriptions(resources, link, logon, listener);
     probe = new GatewayProbe(resources, link, token, requestRate, this::returnToPreferredGateway);
-    if (options.cancelOnDisconnect() != null) {
+    if (provisional) {
+      // The logon of a KeepaliveLink would not be provisional.
+      link.startMonitoring();
+    } else if (options.cancelOnDisconnect() != null) {
       startMonitoring();
     }
     requests = new RequestRouter(resources, link, options, listener);

@@ -51,6 +51,28 @@ public final class SessionGroup {
       String token,
       ClientOptions options,
       SessionListener listener) {
+    return openSession(gateways, token, options, listener, /* provisional= */ false);
+  }
+
+  /**
+   * As {@link #openSession}, for a relay. Each logon is {@linkplain
+   * com.rivanne.protocol.wire.Presence.State#PROVISIONAL provisional}.
+   */
+  public ClientSession openProvisionalSession(
+      List<Endpoint.ClientPort> gateways,
+      String token,
+      CancelOnDisconnect setting,
+      SessionListener listener) {
+    ClientOptions options = ClientOptions.DEFAULT.withCancelOnDisconnect(setting);
+    return openSession(gateways, token, options, listener, /* provisional= */ true);
+  }
+
+  private ClientSession openSession(
+      List<Endpoint.ClientPort> gateways,
+      String token,
+      ClientOptions options,
+      SessionListener listener,
+      boolean provisional) {
     if (gateways.isEmpty()) {
       throw new IllegalArgumentException("gateways is empty");
     }
@@ -64,7 +86,8 @@ public final class SessionGroup {
     Collections.shuffle(
         rotatedGateways.subList(1, gateways.size()),
         new Random(resources.loop.getRandom().nextLong()));
-    ClientSession session = new ClientSession(resources, rotatedGateways, token, options, listener);
+    ClientSession session =
+        new ClientSession(resources, rotatedGateways, token, options, listener, provisional);
     sessions.add(session);
     return session;
   }

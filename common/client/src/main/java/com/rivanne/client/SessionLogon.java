@@ -47,6 +47,7 @@ final class SessionLogon {
   private @Nullable ReferenceData offeredReferenceData;
   private @Nullable ListingCorrection correction;
   private boolean lastLogonHadChangedListing;
+  private boolean provisional;
 
   SessionLogon(
       LoopResources resources, GatewayLink link, String token, long streamId, Listener listener) {
@@ -81,6 +82,11 @@ final class SessionLogon {
     cancelOnDisconnect = value;
   }
 
+  /** Applies to a relay, from the next logon on. */
+  void setProvisional(boolean value) {
+    provisional = value;
+  }
+
   Logon createLogon(long fillEpoch, long referenceDigest) {
     Logon request = new Logon(token, streamId, fillEpoch, referenceDigest).withHistoryId(historyId);
     return cancelOnDisconnect == null ? request : cancelOnDisconnect.applyTo(request);
@@ -88,8 +94,8 @@ final class SessionLogon {
 
   void sendLogon(Connection connection, long fillEpoch) {
     if (resources.isRelay && cancelOnDisconnect != null) {
-      resources.encoder.writePresence(
-          connection.beginFrame(), new Presence(Presence.State.PRESENT, 0));
+      Presence.State state = provisional ? Presence.State.PROVISIONAL : Presence.State.PRESENT;
+      resources.encoder.writePresence(connection.beginFrame(), new Presence(state, 0));
       connection.endFrame();
     }
     offeredReferenceData = resources.referenceData;

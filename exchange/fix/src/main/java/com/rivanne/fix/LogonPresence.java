@@ -1,7 +1,6 @@
 package com.rivanne.fix;
 
 import com.rivanne.client.CancelOnDisconnect;
-import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.SessionListener;
 import com.rivanne.fix.venue.Venue;
@@ -11,9 +10,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops the grace period of an initiator whose Logon the venue delays or refuses for a reason of
- * its own. It logs on to the gateway in the session's name, and the gateway tells the shards of
- * either outcome. A Logon that is wrong in itself restarts no period. Owned by the event loop.
+ * Restarts the grace period of an initiator whose Logon the venue delays or refuses for a reason of
+ * its own. It logs on to the gateway in the session's name, provisionally until the outcome is
+ * known. So a Logon that is wrong in itself changes no period. Owned by the event loop.
  */
 final class LogonPresence implements SessionListener {
   private static final long MAX_LOGON_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -25,7 +24,7 @@ final class LogonPresence implements SessionListener {
   private @Nullable ClientSession session;
   private boolean hasOutcome;
   // What the session reports before it closes.
-  private @Nullable Presence finalPresence;
+  private Presence.State finalState = Presence.State.PRESENT;
   private boolean closed;
 
   /** Does nothing if {@code setting} is null. */
@@ -38,14 +37,16 @@ final class LogonPresence implements SessionListener {
     }
   }
 
-  /** Makes {@link #close} count the period from the session's previous connection again. */
+  /** Makes {@link #close} leave the period unchanged, unless {@link #onDismissal} was called. */
   void withdrawPresence() {
-    finalPresence = new Presence(Presence.State.ABSENT, Presence.MAX_ABSENT_MS);
+    if (finalState != Presence.State.DISMISSED) {
+      finalState = Presence.State.PROVISIONAL;
+    }
   }
 
   /** Makes {@link #close} report that the venue has sent the initiator away. */
   void onDismissal() {
-    finalPresence = new Presence(Presence.State.DISMISSED, 0);
+    finalState = Presence.State.DISMISSED;
     announcePresence();
   }
 
@@ -69,8 +70,7 @@ final class LogonPresence implements SessionListener {
 
   private void announcePresence() {
     if (setting != null && session == null && !closed) {
-      session =
-          venue.openSession(token, ClientOptions.DEFAULT.withCancelOnDisconnect(setting), this);
+      session = venue.openProvisionalSession(token, setting, this);
     }
   }
 
@@ -83,9 +83,7 @@ final class LogonPresence implements SessionListener {
 
   private void closeSession() {
     if (session != null) {
-      if (finalPresence != null) {
-        session.sendPresence(finalPresence);
-      }
+      session.sendPresence(new Presence(finalState, 0));
       session.close();
     }
   }

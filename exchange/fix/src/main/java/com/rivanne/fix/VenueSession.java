@@ -394,12 +394,12 @@ final class VenueSession implements StateStore.Listener {
             }
             if (canActForFirms(session)) {
               next.run();
-            } else {
+            } else if (result.reason() == Reason.NONE) {
               listener.onFailure(
-                  result.reason() == Reason.NONE
-                      ? "the credential may act only for firms "
-                          + session.getLogon().permittedFirms()
-                      : "shard 0 has not confirmed the list of firms; try again");
+                  "the credential may act only for firms " + session.getLogon().permittedFirms());
+            } else {
+              listener.onDismissal();
+              listener.onFailure("shard 0 has not confirmed the list of firms; try again");
             }
           });
     }

@@ -188,17 +188,74 @@ class FixGracePeriodTest extends FixScenario {
     initiator.exchangeMessage(ORDER);
     initiator.disconnect();
     runFor(3);
+
+    sendDelayedWrongLogon(gateway, "7002=8000");
+
+    runFor(1);
+    assertThat(isOrderCancelled()).isTrue();
+  }
+
+  @Test
+  void shouldNotShortenGracePeriodForDelayedWrongLogonAfterRestart() {
+    SimulatedNode gateway = findOtherGateway();
+    initiator.logOn(gateway, "7002=60000");
+    initiator.exchangeMessage(ORDER);
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    runFor(1);
+    cluster.getNodes().forEach(SimulatedNode::restartProcess);
+    runFor(10);
+
+    sendDelayedWrongLogon(gateway, "7002=60000");
+
+    runFor(35);
+    assertThat(queryOrderStatus(gateway)).isEqualTo("0");
+    runFor(15);
+    assertThat(queryOrderStatus(gateway)).isEqualTo("4");
+  }
+
+  @Test
+  void shouldNotEndDismissalForDelayedWrongLogon() {
+    SimulatedNode gateway = findOtherGateway();
+    buyer.getGateway().getHost().pauseProcess();
+    submitOrderAndStopFixServer(gateway);
+    initiator.limits = null;
+
+    sendDelayedWrongLogon(gateway, "7002=1");
+
+    assertThat(queryOrderStatus(gateway)).isEqualTo("0");
+  }
+
+  @Test
+  void shouldRestartGracePeriodForDelayedLogonThatTheGatewayDismisses() {
+    SimulatedNode gateway = findOtherGateway();
+    initiator.logOn(gateway, "7002=8000");
+    initiator.exchangeMessage(ORDER);
+    initiator.disconnect();
+    runFor(3);
+    var network = run.simulator().getNetwork();
+    network.setDelay(Duration.ofMillis(150), Duration.ofMillis(151));
+    assertThat(initiator.logOn(gateway, "7002=8000")).isEmpty();
+
+    gateway.prepareShutdown();
+
+    network.setDelay(Duration.ofNanos(20_000), Duration.ofNanos(300_000));
+    assertMessages(initiator.receiveMessages(), "35=5");
+    runFor(8);
+    assertThat(isOrderCancelled()).isFalse();
+    runFor(6);
+    assertThat(isOrderCancelled()).isTrue();
+  }
+
+  /** Takes 5 s. */
+  private void sendDelayedWrongLogon(SimulatedNode gateway, String gracePeriodField) {
     // Each logon at the gateway now takes several slow round trips.
     var network = run.simulator().getNetwork();
     network.setDelay(Duration.ofMillis(60), Duration.ofMillis(61));
-
-    initiator.logOn(gateway, "7002=8000", "789=1000");
+    initiator.logOn(gateway, gracePeriodField, "789=100000000");
     runFor(2);
+    assertThat(initiator.isClosedByGateway()).isTrue();
     initiator.disconnect();
-
     network.setDelay(Duration.ofNanos(20_000), Duration.ofNanos(300_000));
-    runFor(1);
-    assertThat(isOrderCancelled()).isTrue();
   }
 
   /** Returns a gateway other than that of the buyer, who receives the reports. */

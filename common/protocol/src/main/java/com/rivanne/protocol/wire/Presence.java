@@ -18,7 +18,12 @@ public record Presence(State state, int absentMs) {
     /** The connection does not count for the session. */
     ABSENT,
     /** As {@link #ABSENT}, but the relay has sent its client to another gateway. */
-    DISMISSED
+    DISMISSED,
+    /**
+     * The relay has yet to accept its client. The connection delays a cancellation, but neither it
+     * nor its close changes a running grace period.
+     */
+    PROVISIONAL
   }
 
   public Presence {

@@ -26,7 +26,12 @@ public record PresenceUpdate(int loopIndex, List<SessionEvent> events) {
      */
     DISMISSED,
     /** As {@link #DISMISSED}, for a relay's client, which may wait for one gateway at a time. */
-    DISMISSED_BY_RELAY
+    DISMISSED_BY_RELAY,
+    /**
+     * The session's only connections are those of logons that a relay may still refuse. They delay
+     * a cancellation, and a disconnect from this state changes no running grace period.
+     */
+    PROVISIONAL
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.rivanne.fix.venue;
 
+import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
 import com.rivanne.client.SessionGroup;
@@ -26,6 +27,11 @@ public record Venue(
 
   public ClientSession openSession(String token, ClientOptions options, SessionListener listener) {
     return sessions.openSession(List.of(gateway), token, options, listener);
+  }
+
+  public ClientSession openProvisionalSession(
+      String token, CancelOnDisconnect setting, SessionListener listener) {
+    return sessions.openProvisionalSession(List.of(gateway), token, setting, listener);
   }
 
   /** Runs {@code attempt} after a short delay, unless {@code session} has been closed by then. */

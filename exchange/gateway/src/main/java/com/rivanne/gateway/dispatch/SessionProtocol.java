@@ -148,7 +148,9 @@ public final class SessionProtocol {
     public void onClose(Connection connection, String reason) {
       session.markClosed();
       registry.removeSession(session);
-      leaveSession(/* absentMs= */ 0);
+      if (session.cancelsOnDisconnect()) {
+        publishPresence(session.getPresence(), Presence.State.ABSENT, /* absentMs= */ 0);
+      }
       if (isRelay && logonReceived) {
         router.getPresence().removeRelay(session.getSessionId());
       }
@@ -172,18 +174,12 @@ public final class SessionProtocol {
         router.getPresence().onDismissal(session.getSessionId());
       }
       Presence.State state = dismissed ? Presence.State.ABSENT : presence.state();
-      if (state == Presence.State.ABSENT) {
-        leaveSession(presence.absentMs());
-      } else if (session.getPresence() == Presence.State.ABSENT) {
-        router.getPresence().addConnection(session.getSessionId());
-      }
+      publishPresence(session.getPresence(), state, presence.absentMs());
       session.setPresence(state);
     }
 
-    private void leaveSession(int absentMs) {
-      if (session.cancelsOnDisconnect() && session.getPresence() != Presence.State.ABSENT) {
-        router.getPresence().removeConnection(session.getSessionId(), absentMs);
-      }
+    private void publishPresence(Presence.State from, Presence.State to, int absentMs) {
+      router.getPresence().changeState(session.getSessionId(), from, to, absentMs);
     }
 
     private void dispatchMessage(MessageType type) {
@@ -224,6 +220,9 @@ public final class SessionProtocol {
         handleStandby(decoder.readStandbyToken());
       } else if (type == MessageType.PRESENCE && !logonReceived && !isRelay) {
         isRelay = true;
+        if (decoder.readPresence().state() == Presence.State.PROVISIONAL) {
+          session.setPresence(Presence.State.PROVISIONAL);
+        }
       } else if (type == MessageType.HEARTBEAT) {
         countEarlyHeartbeat();
       } else if (registry.isCheckingToken(session)) {
@@ -354,7 +353,7 @@ public final class SessionProtocol {
         readOnly = credential.readOnly();
         session.acceptLogon(credential, usage, logon);
         if (session.cancelsOnDisconnect()) {
-          router.getPresence().addConnection(session.getSessionId());
+          publishPresence(Presence.State.ABSENT, session.getPresence(), /* absentMs= */ 0);
         }
       }
       return usage != null;

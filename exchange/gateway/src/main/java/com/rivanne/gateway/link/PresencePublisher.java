@@ -4,6 +4,7 @@ import com.rivanne.cluster.shard.PresenceUpdate;
 import com.rivanne.cluster.shard.PresenceUpdate.SessionEvent;
 import com.rivanne.cluster.shard.PresenceUpdate.State;
 import com.rivanne.protocol.wire.Logon;
+import com.rivanne.protocol.wire.Presence;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import java.util.ArrayList;
@@ -44,6 +45,8 @@ public final class PresencePublisher {
   private final int loopIndex;
   private final Collection<MatchingLink> links;
   private final Map<Long, Integer> connectionCounts = new HashMap<>();
+  // Not in connectionCounts. A session is provisional while it has only such connections.
+  private final Map<Long, Integer> provisionalCounts = new LinkedHashMap<>();
   private final Map<Long, Long> logonTimesNs = new LinkedHashMap<>();
   // The latest end of a connection, for each session that has another.
   private final Map<Long, Long> endTimesNs = new HashMap<>();
@@ -75,7 +78,40 @@ public final class PresencePublisher {
     relayCounts.computeIfPresent(sessionId, (_, count) -> count == 1 ? null : count - 1);
   }
 
-  public void addConnection(long sessionId) {
+  /**
+   * Changes the state of one connection, which is {@code ABSENT} before its logon and after its
+   * close. If it stops counting, its client has been gone for {@code absentMs}.
+   */
+  public void changeState(long sessionId, Presence.State from, Presence.State to, int absentMs) {
+    // The additions come first, so that shards see no gap.
+    if (isCounted(to) && !isCounted(from)) {
+      addConnection(sessionId);
+    }
+    if (to == Presence.State.PROVISIONAL && from != to) {
+      changeProvisionalCount(sessionId, 1);
+    }
+    if (isCounted(from) && !isCounted(to)) {
+      removeConnection(sessionId, absentMs);
+    }
+    if (from == Presence.State.PROVISIONAL && from != to) {
+      changeProvisionalCount(sessionId, -1);
+    }
+  }
+
+  private static boolean isCounted(Presence.State state) {
+    return state == Presence.State.PRESENT || state == Presence.State.UNVERIFIED;
+  }
+
+  private void changeProvisionalCount(long sessionId, int change) {
+    int count = provisionalCounts.merge(sessionId, change, Integer::sum);
+    provisionalCounts.remove(sessionId, 0);
+    if (!connectionCounts.containsKey(sessionId)) {
+      State state = count == 0 ? State.DISCONNECTED : State.PROVISIONAL;
+      broadcastEvents(List.of(new SessionEvent(sessionId, state, loop.getTimeNs())));
+    }
+  }
+
+  private void addConnection(long sessionId) {
     dismissalsById.remove(sessionId);
     connectionCounts.merge(sessionId, 1, Integer::sum);
     logonTimesNs.put(sessionId, loop.getTimeNs());
@@ -83,8 +119,7 @@ public final class PresencePublisher {
     broadcastEvents(List.of(createLogonEvent(sessionId, State.CONNECTED)));
   }
 
-  /** The connection's client has been gone for {@code absentMs}. */
-  public void removeConnection(long sessionId, int absentMs) {
+  private void removeConnection(long sessionId, int absentMs) {
     long nowNs = loop.getTimeNs();
     long endTimeNs =
         endTimesNs.merge(
@@ -97,7 +132,11 @@ public final class PresencePublisher {
       endTimesNs.remove(sessionId);
       unconfirmedIds.remove(sessionId);
       State state = absentMs == 0 ? State.DISCONNECTED : State.DISCONNECTED_EARLIER;
-      broadcastEvents(List.of(new SessionEvent(sessionId, state, endTimeNs)));
+      var disconnect = new SessionEvent(sessionId, state, endTimeNs);
+      broadcastEvents(
+          provisionalCounts.containsKey(sessionId)
+              ? List.of(disconnect, createProvisionalEvent(sessionId))
+              : List.of(disconnect));
     }
   }
 
@@ -140,6 +179,7 @@ public final class PresencePublisher {
 
   public void onLinkOpen(Connection connection) {
     List<SessionEvent> events = new ArrayList<>(listSessions());
+    listProvisionalIds().forEach(sessionId -> events.add(createProvisionalEvent(sessionId)));
     dismissalsById.values().forEach(dismissal -> events.add(dismissal.event()));
     new PresenceUpdate(loopIndex, events).send(connection);
   }
@@ -159,6 +199,7 @@ public final class PresencePublisher {
       return;
     }
     List<Long> sessionIds = new ArrayList<>(logonTimesNs.keySet());
+    sessionIds.addAll(listProvisionalIds());
     dismissalsById.values().stream()
         .filter(dismissal -> getAgeNs(dismissal) <= RECENT_DISMISSAL_NS)
         .forEach(dismissal -> sessionIds.add(dismissal.event().sessionId()));
@@ -174,6 +215,16 @@ public final class PresencePublisher {
 
   private List<SessionEvent> listSessions() {
     return logonTimesNs.keySet().stream().map(id -> createLogonEvent(id, getState(id))).toList();
+  }
+
+  private List<Long> listProvisionalIds() {
+    return provisionalCounts.keySet().stream()
+        .filter(sessionId -> !connectionCounts.containsKey(sessionId))
+        .toList();
+  }
+
+  private SessionEvent createProvisionalEvent(long sessionId) {
+    return new SessionEvent(sessionId, State.PROVISIONAL, loop.getTimeNs());
   }
 
   private State getState(long sessionId) {

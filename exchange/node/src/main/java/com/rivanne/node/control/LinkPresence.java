@@ -70,6 +70,7 @@ public final class LinkPresence {
       switch (event.state()) {
         case CONNECTED -> addSession(sessionId, timeNs);
         case UNCONFIRMED -> addUnconfirmedSession(sessionId, timeNs);
+        case PROVISIONAL -> addProvisionalSession(sessionId, timeNs);
         case DISMISSED, DISMISSED_BY_RELAY -> {
           if (!skipsDismissals) {
             allLinks.onDismissal(sessionId, event.state() == State.DISMISSED_BY_RELAY);
@@ -196,11 +197,16 @@ public final class LinkPresence {
   }
 
   private void addUnconfirmedSession(long sessionId, long logonTimeNs) {
-    logonTimesNs.put(sessionId, logonTimeNs);
-    idsAwaitingEvent.add(sessionId);
-    if (unconfirmedIds.add(sessionId)) {
+    if (!unconfirmedIds.contains(sessionId)) {
       allLinks.recordConnectionEnd(sessionId, logonTimeNs);
     }
+    addProvisionalSession(sessionId, logonTimeNs);
+  }
+
+  private void addProvisionalSession(long sessionId, long logonTimeNs) {
+    logonTimesNs.put(sessionId, logonTimeNs);
+    idsAwaitingEvent.add(sessionId);
+    unconfirmedIds.add(sessionId);
     allLinks.onConnect(sessionId);
   }
 
