@@ -8,3 +8,4 @@
 - **Test.** `KeyDistributionTest.shouldRestoreOnlyTheKeysOfAHostsOwnNodes` starts the nodes from such a directory, and audits and backs them up from the operator's.
 - **Cost.** `up` and other operator commands no longer run in a node host's restored directory, as they never did in a bundle.
 - **Not changed.** The backup itself has all keys unencrypted, and each machine reads it during the restore. A passphrase would be a new interface.
+- **Found later** by an independent test on separate machines (a model): a restored directory lacked the `node.env` that the systemd unit requires. `restore` of one node now writes it.

@@ -48,6 +48,12 @@ class KeyDistributionTest extends UpFixture {
     commands.runInProcess("restore", backup).assertSuccess();
     operator.runInProcess("restore", backup, "operator").assertSuccess();
 
+    var single = new Commands(directory.resolve("single"));
+    single.runInProcess("restore", backup, "matching-1").assertSuccess();
+    assertThat(single.clusterDirectory().resolve("node.env"))
+        .content()
+        .contains("rivanne@matching-1.service");
+
     Deployment deployment = ClusterFileReader.readDeployment(host);
     List<NodeConfig> nodes = deployment.selectLocalNodes(List.of());
     assertThat(nodes)

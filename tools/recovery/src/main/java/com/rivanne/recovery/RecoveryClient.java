@@ -45,15 +45,19 @@ final class RecoveryClient {
 
   /**
    * Returns the status once every forced leader, also of an earlier run, has taken office or given
-   * up, or else after the timeout of a step.
+   * up. Throws after the timeout of a step.
    */
   ClusterStatus collectStatusAfterCopies() {
     EventLoop loop = session.getEventLoop();
     long startNs = loop.getTimeNs();
     ClusterStatus status = collectStatus();
-    while (loop.getTimeNs() - startNs < stepTimeout.toNanos()
-        && (status.getLedger().isCopyingFromForcedLeader()
-            || status.getShards().stream().anyMatch(GroupView::isCopyingFromForcedLeader))) {
+    while (status.getLedger().isCopyingFromForcedLeader()
+        || status.getShards().stream().anyMatch(GroupView::isCopyingFromForcedLeader)) {
+      if (loop.getTimeNs() - startNs >= stepTimeout.toNanos()) {
+        throw new OperatorException(
+            "replicas are still copying a survivor's data after %d s; try again, with a longer --timeout"
+                .formatted(stepTimeout.toSeconds()));
+      }
       waiter.awaitResult(AsyncLoop.waitFor(loop, POLL_INTERVAL));
       status = collectStatus();
     }

@@ -18,6 +18,7 @@ import com.rivanne.configuration.RestoreRecord;
 import com.rivanne.configuration.security.CredentialFiles;
 import com.rivanne.console.ExitCode;
 import com.rivanne.console.InputException;
+import com.rivanne.deployment.EnvironmentFile;
 import com.rivanne.deployment.planning.PortAllocator;
 import com.rivanne.deployment.security.BundleCredentials;
 import com.rivanne.node.Node;
@@ -120,6 +121,9 @@ public final class RestoreCommand extends ClusterCommand {
       IncarnationGuard.recordIncarnation(target, node.name(), deployment.getAddresses(node));
     }
     RestoreRecord.createForNodes(backup.backupId(), deployment.config(), nodes).writeFile(target);
+    if (nodes.size() == 1) {
+      EnvironmentFile.writeFile(target, deployment, nodes.getFirst());
+    }
     // cluster.toml comes last, so an interrupted restore cannot be started.
     ConfigurationCopy.writeFiles(
         configuration, target, deployment, ClusterFileReader.readInitialInstrumentCount(source));

@@ -8,7 +8,7 @@ import com.rivanne.configuration.RestoreRecord;
 import com.rivanne.console.input.TextFiles;
 import com.rivanne.console.output.OutputFormat;
 import com.rivanne.console.output.RowWriter;
-import com.rivanne.deployment.planning.Machine;
+import com.rivanne.deployment.EnvironmentFile;
 import com.rivanne.deployment.security.BundleCredentials;
 import com.rivanne.storage.local.FileStatus;
 import com.rivanne.transport.netty.NodeCredential;
@@ -27,7 +27,7 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
     for (NodeConfig node : nodes) {
       ClusterDirectory bundle =
           writeCommonFiles(node.name(), BundleCredentials.listNodeFiles(source, node));
-      DurableFiles.writeFile(bundle.root().resolve("node.env"), formatEnvironment(node));
+      EnvironmentFile.writeFile(bundle, deployment, node);
       if (isUnformatted) {
         DurableFiles.writeFile(
             bundle.getUnformattedMarkerFile(),
@@ -49,7 +49,7 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
       for (NodeConfig node : nodes) {
         rows.writeRow(
             node.name(),
-            getHost(node),
+            deployment.getAddresses(node).nodePort().advertised().host(),
             deployment.getFailureDomain(node),
             deployment.config().getGroupIds(node.id()).size(),
             source.getBundle(node.name()).root().toString());
@@ -74,22 +74,5 @@ record BundleWriter(ClusterDirectory source, Deployment deployment) {
   private void copyFile(Path file, ClusterDirectory bundle) throws IOException {
     DurableFiles.writePrivateFile(
         bundle.root().resolve(source.root().relativize(file)), TextFiles.readText(file));
-  }
-
-  private String formatEnvironment(NodeConfig node) {
-    long hostNodeCount =
-        deployment.config().nodes().stream()
-            .filter(other -> getHost(other).equals(getHost(node)))
-            .count();
-    return """
-      # The environment of rivanne@%s.service.
-      RIVANNE_JAVA_OPTIONS="%s"
-      """
-        .formatted(
-            node.name(), String.join(" ", Machine.getDeployedJvmOptions(node, hostNodeCount)));
-  }
-
-  private String getHost(NodeConfig node) {
-    return deployment.getAddresses(node).nodePort().advertised().host();
   }
 }
