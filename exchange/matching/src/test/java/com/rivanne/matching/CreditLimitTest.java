@@ -225,11 +225,12 @@ class CreditLimitTest {
     assertThat(venue.submitUntilFinal(1, createBuy("b", 12_000, 100))).isEqualTo(NONE);
   }
 
-  @Test
-  void shouldTrackEachFirmOfSeveralPagesSeparately() {
+  @ParameterizedTest
+  @CsvSource({"" + DEFAULT_CAP, "" + FULL_CAP})
+  void shouldTrackEachFirmOfSeveralPagesSeparately(long shardCap) {
     int firmCount = 25_000;
     shard.applyCommand(new ExtendListing(new Listing(firmCount, List.of()), true));
-    venue.setLimits(ClusterConfig.ALL_FIRMS, 1_000_000, 2_000_000, FULL_CAP);
+    venue.setLimits(ClusterConfig.ALL_FIRMS, 1_000_000, 2_000_000, shardCap);
     submitAll(
         IntStream.rangeClosed(1, firmCount)
             .mapToObj(firm -> createBuy("a", firm, 1).setFirm(firm))

@@ -108,6 +108,7 @@ class RetryModelTest {
     private boolean hasRebuiltResult;
     private boolean hasVersion5Result;
     private boolean isRepeated;
+    private boolean hasRefusal;
     private long resultSessionKey;
     // The last day that refused a rebuilt retry while the shard had a record of the result.
     private int refusalDay;
@@ -277,7 +278,6 @@ class RetryModelTest {
     // Set once the history has two requests that nothing tells apart, or a retry that no firm
     // sends.
     private boolean isAbandoned;
-    private boolean hasRefusal;
     private long lastSessionKey;
 
     Firm(int id, Variant variant) {
@@ -345,15 +345,15 @@ class RetryModelTest {
 
     private boolean mayRepeat(Create step, Request other) {
       if (other.result == null) {
-        return hasRefusal && other.step.content() == step.content();
+        return other.hasRefusal && other.step.content() == step.content();
       }
       if (hasLostHash(other)) {
-        return hasRefusal || other.isRepeated;
+        return other.isRepeated;
       }
       boolean isConfirmed =
           other.step.sender() == step.sender()
               && other.step.loss() == Loss.NONE
-              && !hasRefusal
+              && !other.hasRefusal
               && (other.precedesUpgrade
                   ? hasAllReports(step.sender()) && other.result.reason() == Reason.NONE
                   : requests.stream().noneMatch(late -> late.step.loss() == Loss.LATE_RESULT));
@@ -409,7 +409,7 @@ class RetryModelTest {
       trace.add(answer);
       lastSessionKey = attempt.getExtensionValue(ExtensionField.SESSION_KEY);
       boolean isFinal = answer.reason().getStatus().isFinal();
-      hasRefusal |= !isFinal;
+      request.hasRefusal |= !isFinal;
       Answer first = request.result;
       if (first == null) {
         if (isFinal) {
@@ -536,8 +536,7 @@ class RetryModelTest {
       if (request.hasVersion5Result) {
         return isFix(request.step.sender()) && lastSessionKey != 0;
       }
-      return request.resultSessionKey == lastSessionKey
-          && (request.step.loss() != Loss.RESULT || request.isRepeated);
+      return request.resultSessionKey == lastSessionKey && request.step.loss() != Loss.RESULT;
     }
 
     /** Cluster version 5 keeps no hash, and a rejection has no report. */

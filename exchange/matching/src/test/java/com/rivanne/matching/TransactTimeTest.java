@@ -251,6 +251,54 @@ class TransactTimeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The refusal of a cancel ends at the close",
+      withExceptions = AssertionError.class)
+  void refusedRetryOfACancelIsNotExecutedOnALaterDay() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    submitRequest(createCancel("2", "1"), DaySource.CALLER, 1);
+    closeDay();
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+    submitTimed(createCancel("2", "1"), 200);
+    closeDay();
+    archiveThrough(1);
+    submitTimed(createOrder("1"), 300);
+
+    assertThat(submitTimed(createCancel("2", "1"), 301)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A mass cancel of cluster version 5 counts as confirmed",
+      withExceptions = AssertionError.class)
+  void retryOfAMassCancelOfVersion5IsNotExecutedAfterAClose() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    shard.submitRequest(createMassCancel("1").setTransactTimeUs(100).setTradingDay(1));
+    closeDay();
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+    submitTimed(createOrder("2"), 200);
+
+    assertThat(submitTimed(createMassCancel("1"), 201)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
+  void retryOfAnOrderOfVersion5IsRefusedAfterAReuseOfItsId() {
+    assertThat(retryOrderOfVersion5AfterAReuse()).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A refusal for the later use of an ID is not recorded",
+      withExceptions = AssertionError.class)
+  void retryOfAnOrderOfVersion5ThatWasRefusedAfterAReuseStaysRefused() {
+    retryOrderOfVersion5AfterAReuse();
+    closeDay();
+    archiveThrough(1);
+
+    assertThat(submitTimed(createOrder("1"), 400)).isEqualTo(DAY_REQUIRED);
+  }
+
+  @Test
   void duplicateBeyondTheRecordsIsNotExecutedUntilItsDayIsArchived() {
     int count = UnnumberedRequests.MAX_COUNT_PER_SPACE + 2;
     for (int quantity = 1; quantity <= count; quantity++) {
@@ -459,6 +507,17 @@ class TransactTimeTest {
     closeDay();
     archiveThrough(1);
     shard.restartFromSnapshot();
+  }
+
+  /** The retry arrives on day 3, on a connection that has not confirmed the close of day 2. */
+  private Answer retryOrderOfVersion5AfterAReuse() {
+    shard = new TestShard(1, ShardLimits.DEFAULT, ClusterVersions.V5);
+    shard.submitRequest(createOrder("1").setTransactTimeUs(100).setTradingDay(1));
+    shard.applyEntry(ShardEntries.encodeRaiseVersion(ClusterVersions.V6));
+    closeDay();
+    assertAccepted(submitTimed(createOrder("1").setQuantity(2), 200));
+    closeDay();
+    return submitRequest(createOrder("1").setTransactTimeUs(300), DaySource.TRANSACT_TIME, 2);
   }
 
   /** Returns the ID of the only order without a hash. */
