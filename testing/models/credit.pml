@@ -1,7 +1,7 @@
 /*
  * The counts of one firm's exposure, between the shards and the ledger's leader.
  * testing/models/README.md maps the steps to classes. Leader changes and stale cuts are unlimited.
- * Only shard 0 gets grants. What an auction's price adds takes the steps of an order.
+ * Only shard 0 gets grants.
  *
  * RAISED_CAP: the operator has set the cap to the limit, so only one cap must fit.
  * SKIPPED=SHARD: the counts may go on without that shard. Its open count is then the stale cut.
