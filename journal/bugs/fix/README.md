@@ -75,3 +75,4 @@
 - [Unanswered requests get no answer after a sequence reset](answers-lost-at-a-reset.md)
 - [A new FIX order is refused while its clock is behind the close](new-order-behind-the-close.md)
 - [A delayed and refused Logon cancelled the session's orders at once](refused-logon-ended-grace-period.md)
+- [After a gateway's crash, the fence of many FIX sessions had their orders refused](closures-filled-the-query-window.md)

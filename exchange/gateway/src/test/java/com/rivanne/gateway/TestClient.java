@@ -115,7 +115,11 @@ final class TestClient implements ConnectionHandler {
   }
 
   void sendQuery(int firm, int instrumentId, long orderId, ClientOrderId id) {
-    sendFrame(frame -> encoder.writeQuery(frame, new Query(77, firm, instrumentId, orderId, id)));
+    sendQuery(new Query(77, firm, instrumentId, orderId, id));
+  }
+
+  void sendQuery(Query query) {
+    sendFrame(frame -> encoder.writeQuery(frame, query));
   }
 
   List<Reason> getReasons() {

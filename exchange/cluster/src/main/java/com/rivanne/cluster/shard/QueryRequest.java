@@ -2,14 +2,30 @@ package com.rivanne.cluster.shard;
 
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.codec.ListCodec;
 import com.rivanne.protocol.ClientOrderId;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.Query;
+import com.rivanne.protocol.wire.StreamClosures;
 import com.rivanne.transport.Connection;
+import java.util.List;
 
-/** Asks the leader of {@code shard} for a linearizable answer. The query ID is the gateway's. */
-public record QueryRequest(int shard, Query query) {
+/**
+ * Asks the leader of {@code shard} for a linearizable answer. The query ID is the gateway's.
+ *
+ * @param closedStreamIds unless it is empty, the request is for the closure of these streams
+ */
+public record QueryRequest(int shard, Query query, List<Long> closedStreamIds) {
+  public QueryRequest(int shard, Query query) {
+    this(shard, query, List.of());
+  }
+
+  public static QueryRequest forClosures(int shard, long queryId, List<Long> streamIds) {
+    Query query = StreamClosures.createQuery(shard, streamIds.getFirst()).withQueryId(queryId);
+    return new QueryRequest(shard, query, streamIds);
+  }
+
   public static QueryRequest readFrom(ByteReader frame) {
     return new QueryRequest(
         frame.readVarInt(),
@@ -21,7 +37,8 @@ public record QueryRequest(int shard, Query query) {
             new ClientOrderId().readFrom(frame),
             frame.readVarLong(),
             ListPosition.readNullable(frame),
-            frame.readBoolean() ? ReferenceRejection.readFrom(frame) : null));
+            frame.readBoolean() ? ReferenceRejection.readFrom(frame) : null),
+        ListCodec.readList(frame, ByteReader::readLong));
   }
 
   public void send(Connection connection) {
@@ -38,6 +55,7 @@ public record QueryRequest(int shard, Query query) {
     if (query.rejection() != null) {
       query.rejection().writeTo(frame);
     }
+    ListCodec.writeList(frame, closedStreamIds, (id, target) -> target.writeLong(id));
     connection.endFrame();
   }
 }

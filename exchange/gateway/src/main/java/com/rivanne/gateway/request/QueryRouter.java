@@ -16,6 +16,7 @@ import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.wire.ListPosition;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
+import com.rivanne.protocol.wire.StreamClosures;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.DeferredTask;
 import java.util.ArrayDeque;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * here, where they delay no other client. Loop-owned.
  */
 public final class QueryRouter {
-  private static final int TIMEOUT_TICKS = 50;
+  static final int TIMEOUT_TICKS = 50;
+
   private static final int NOT_SENT = 0;
   private static final int WORK_UNITS_PER_SHARD = 4;
   private static final int WORK_UNITS_PER_LIST_PAGE = 64;
@@ -49,6 +51,7 @@ public final class QueryRouter {
   private final SharedPool<CredentialUsage> matchBuffers =
       new SharedPool<>(MAX_RETAINED_MATCH_BYTES);
   private final DeferredTask drainTask;
+  private final ClosureRouter closures;
   private long lastQueryId;
   private int shardQueryCount;
 
@@ -57,11 +60,14 @@ public final class QueryRouter {
     maxShardQueries = context.limits().maxShardQueries();
     this.leaders = leaders;
     drainTask = new DeferredTask(context.loop(), this::drainBacklogs);
+    closures = new ClosureRouter(context.loop(), leaders, () -> ++lastQueryId);
   }
 
   /** Starts {@code query}, whose instrument must be listed, or returns why it is refused. */
   public Reason offerQuery(Session session, Query query) {
-    return offerQuery(session, query, session::sendQueryResult);
+    return StreamClosures.isClosure(query)
+        ? closures.offerClosure(session, query)
+        : offerQuery(session, query, session::sendQueryResult);
   }
 
   /**
@@ -115,10 +121,13 @@ public final class QueryRouter {
     PendingQuery pending = pendingQueries.get(response.result().queryId());
     if (pending != null) {
       pending.addResponse(response);
+    } else {
+      closures.onResponse(response);
     }
   }
 
   public void onTick() {
+    closures.onTick();
     for (PendingQuery pending : List.copyOf(pendingQueries.values())) {
       if (++pending.ageTicks >= TIMEOUT_TICKS) {
         pending.failQuery(Reason.TIMEOUT);

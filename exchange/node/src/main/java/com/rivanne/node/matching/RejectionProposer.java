@@ -38,10 +38,11 @@ final class RejectionProposer {
   }
 
   /** As {@link #decideRejection}. */
-  void closeStream(long streamId, Consumer<Reason> callback) {
+  void closeStreams(List<Long> streamIds, Consumer<Reason> callback) {
+    List<Long> openIds = streamIds.stream().filter(id -> !state.isStreamClosed(id)).toList();
     proposeIfUndecided(
-        ShardEntries.encodeCloseStreams(List.of(streamId)),
-        () -> state.isStreamClosed(streamId) ? Reason.NONE : null,
+        ShardEntries.encodeCloseStreams(openIds),
+        () -> openIds.stream().allMatch(state::isStreamClosed) ? Reason.NONE : null,
         callback);
   }
 

@@ -8,7 +8,6 @@ import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.ReferenceRejection;
 import com.rivanne.protocol.wire.Query;
 import com.rivanne.protocol.wire.QueryResult;
-import com.rivanne.protocol.wire.StreamClosures;
 import com.rivanne.replication.Replica;
 import com.rivanne.transport.Connection;
 import java.util.List;
@@ -40,7 +39,8 @@ final class ShardReads {
 
   /** Answers once a majority has confirmed the leadership, so "not found" is never stale. */
   void answerQuery(Connection connection, QueryRequest request) {
-    if (pendingQueryCount == MAX_PENDING_QUERIES) {
+    // Orders wait for closures, of which each gateway loop has one request in flight.
+    if (pendingQueryCount >= MAX_PENDING_QUERIES && request.closedStreamIds().isEmpty()) {
       refuseQuery(connection, request, Reason.SHARD_QUEUE_FULL);
       return;
     }
@@ -84,7 +84,7 @@ final class ShardReads {
 
   private void runQuery(Connection connection, QueryRequest request) {
     ReferenceRejection rejection = request.query().rejection();
-    if (rejection != null || StreamClosures.isClosure(request.query())) {
+    if (rejection != null || !request.closedStreamIds().isEmpty()) {
       Consumer<Reason> sender =
           reason -> {
             pendingQueryCount--;
@@ -93,7 +93,7 @@ final class ShardReads {
       if (stopped) {
         sender.accept(Reason.NO_LEADER);
       } else if (rejection == null) {
-        rejections.closeStream(StreamClosures.getStreamId(request.query()), sender);
+        rejections.closeStreams(request.closedStreamIds(), sender);
       } else {
         rejections.decideRejection(rejection, sender);
       }
