@@ -14,6 +14,9 @@ Once a link has fallen silent, the manual promises the cancellation, and a repor
 | Wait for every gateway that another hears | The clients of all other gateways would wait too |
 | Always accept the reports | A firm behind a partition could neither cancel its orders nor rely on their cancellation |
 
+**A restarted gateway** at first counted as connected, because the node knew its earlier process. So the clients that it refused until it had a link lost their orders. An independent test of the clients (a model) found that by reading.
+Reports and links now carry the loop's start time. `shouldKeepTheOrdersOfASessionThatARestartedGatewayRefusesUntilItConnects` fails without it.
+
 **What no design can fix.** A gateway that reaches neither the leader nor a gateway that does sends no information, and so equals a dead one.
 
 **Tests.** In `GracePeriodScenarioTest`: `shouldKeepTheOrdersOfALiveSessionWhoseGatewayConnectsOver3SecondsAfterAnother` and `shouldCancelTheOrdersOfAClientThatDiesBeforeItsGatewayConnects`, which fail without the fix,

@@ -137,6 +137,23 @@ class GracePeriodScenarioTest {
   }
 
   @Test
+  void shouldKeepTheOrdersOfASessionThatARestartedGatewayRefusesUntilItConnects() {
+    connectAndSubmitOrder(8);
+    SimulatedNode gateway = gateways.getFirst();
+    gateway.killProcess();
+    for (SimulatedNode node : scenario.cluster.getNodes(Role.MATCHING)) {
+      network.blockNewConnections(gateway.getId(), node.getId());
+    }
+    gateway.restartProcess();
+    scenario.runFor(Duration.ofSeconds(20));
+
+    network.healPartitions();
+
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(getStatus()).isEqualTo(OrderStatus.LIVE);
+  }
+
+  @Test
   void shouldCancelTheOrdersOfAClientThatDiesBeforeItsGatewayConnects() {
     RivanneClient client = connectAndSubmitOrder(1);
     restartNodesWithoutLinksOfFirstGateway();

@@ -10,8 +10,10 @@ import java.util.List;
  * States that cancel-on-disconnect sessions have logged on to the gateway loop {@code loopIndex},
  * or lost their last connection to it. The first update on a link lists all sessions of that loop,
  * and replaces what its earlier links have reported.
+ *
+ * @param startTimeNs when the loop started, by the gateway's clock; it changes at a restart
  */
-public record PresenceUpdate(int loopIndex, List<SessionEvent> events) {
+public record PresenceUpdate(int loopIndex, long startTimeNs, List<SessionEvent> events) {
   /** The state of a session on one gateway loop. The ordinal is the code on the wire. */
   public enum State {
     CONNECTED,
@@ -53,12 +55,13 @@ public record PresenceUpdate(int loopIndex, List<SessionEvent> events) {
   }
 
   public static PresenceUpdate readFrom(ByteReader frame) {
-    return new PresenceUpdate(frame.readInt(), ListCodec.readList(frame, SessionEvent::readFrom));
+    return new PresenceUpdate(frame.readInt(), frame.readLong(), ListCodec.readList(frame, SessionEvent::readFrom));
   }
 
   public void send(Connection connection) {
     ByteWriter frame = ShardMessageType.PRESENCE.beginFrame(connection);
     frame.writeInt(loopIndex);
+    frame.writeLong(startTimeNs);
     ListCodec.writeList(frame, events, SessionEvent::writeTo);
     connection.endFrame();
   }

@@ -35,7 +35,7 @@ public final class PresencePublisher {
 
   /** Takes the sessions to report to {@code nodeIds} through other gateways. */
   public interface Forwarder {
-    void reportSessions(int loopIndex, List<Integer> nodeIds, List<Long> sessionIds);
+    void reportSessions(int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds);
   }
 
   /** Each new link gets {@code event} for {@code retentionNs}. */
@@ -43,6 +43,7 @@ public final class PresencePublisher {
 
   private final EventLoop loop;
   private final int loopIndex;
+  private final long startTimeNs;
   private final Collection<MatchingLink> links;
   private final Map<Long, Integer> connectionCounts = new HashMap<>();
   // Not in connectionCounts. A session is provisional while it has only such connections.
@@ -54,7 +55,7 @@ public final class PresencePublisher {
   // By session ID, the connections that act for another client, even those whose logon is refused.
   private final Map<Long, Integer> relayCounts = new HashMap<>();
   private final Map<Long, Dismissal> dismissalsById = new LinkedHashMap<>();
-  private Forwarder forwarder = (_, _, _) -> {};
+  private Forwarder forwarder = (_, _, _, _) -> {};
   private long tickCount;
   private long tickTimeNs;
   private long resumeTimeNs;
@@ -63,7 +64,8 @@ public final class PresencePublisher {
     this.loop = loop;
     this.loopIndex = loopIndex;
     this.links = links;
-    tickTimeNs = loop.getTimeNs();
+    startTimeNs = loop.getTimeNs();
+    tickTimeNs = startTimeNs;
   }
 
   public void setForwarder(Forwarder value) {
@@ -181,7 +183,7 @@ public final class PresencePublisher {
     List<SessionEvent> events = new ArrayList<>(listSessions());
     listProvisionalIds().forEach(sessionId -> events.add(createProvisionalEvent(sessionId)));
     dismissalsById.values().forEach(dismissal -> events.add(dismissal.event()));
-    new PresenceUpdate(loopIndex, events).send(connection);
+    new PresenceUpdate(loopIndex, startTimeNs, events).send(connection);
   }
 
   private long getAgeNs(Dismissal dismissal) {
@@ -204,7 +206,7 @@ public final class PresencePublisher {
         .filter(dismissal -> getAgeNs(dismissal) <= RECENT_DISMISSAL_NS)
         .forEach(dismissal -> sessionIds.add(dismissal.event().sessionId()));
     if (!sessionIds.isEmpty()) {
-      forwarder.reportSessions(loopIndex, nodeIds, sessionIds);
+      forwarder.reportSessions(loopIndex, startTimeNs, nodeIds, sessionIds);
     }
   }
 
@@ -236,7 +238,7 @@ public final class PresencePublisher {
   }
 
   private void broadcastEvents(List<SessionEvent> events) {
-    var update = new PresenceUpdate(loopIndex, events);
+    var update = new PresenceUpdate(loopIndex, startTimeNs, events);
     links.forEach(link -> link.sendOnAllConnections(update::send));
   }
 }

@@ -24,7 +24,7 @@ import java.util.function.BiConsumer;
  * late from a dead one. Owned by the first event loop.
  *
  * <pre>
- * frame = loopIndex:varint nodeIds:list(varint) sessionIds:list(i64)
+ * frame = loopIndex:varint startTimeNs:i64 nodeIds:list(varint) sessionIds:list(i64)
  * </pre>
  */
 public final class PresenceForwarder {
@@ -50,11 +50,11 @@ public final class PresenceForwarder {
   }
 
   /** Makes one attempt. Thread-safe. */
-  public void reportSessions(int loopIndex, List<Integer> nodeIds, List<Long> sessionIds) {
-    loop.execute(() -> sendReport(loopIndex, nodeIds, sessionIds));
+  public void reportSessions(int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds) {
+    loop.execute(() -> sendReport(loopIndex, startTimeNs, nodeIds, sessionIds));
   }
 
-  private void sendReport(int loopIndex, List<Integer> nodeIds, List<Long> sessionIds) {
+  private void sendReport(int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds) {
     Links.updateLinks(
         links,
         view.getConfig().getNodes(Role.GATEWAY),
@@ -66,6 +66,7 @@ public final class PresenceForwarder {
       if (connection != null && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
         ByteWriter frame = connection.beginFrame();
         frame.writeVarInt(loopIndex);
+        frame.writeLong(startTimeNs);
         ListCodec.writeList(frame, nodeIds, (id, target) -> target.writeVarInt(id));
         ListCodec.writeList(frame, sessionIds, (id, target) -> target.writeLong(id));
         connection.endFrame();
@@ -78,9 +79,10 @@ public final class PresenceForwarder {
       ByteReader frame,
       BiConsumer<List<Integer>, ForwardedPresence> nodeSender) {
     int loopIndex = frame.readVarInt();
+    long startTimeNs = frame.readLong();
     List<Integer> nodeIds = ListCodec.readList(frame, ByteReader::readVarInt);
     List<Long> sessionIds = ListCodec.readList(frame, ByteReader::readLong);
     nodeSender.accept(
-        nodeIds, new ForwardedPresence(connection.getPeerNodeId(), loopIndex, sessionIds));
+        nodeIds, new ForwardedPresence(connection.getPeerNodeId(), loopIndex, startTimeNs, sessionIds));
   }
 }

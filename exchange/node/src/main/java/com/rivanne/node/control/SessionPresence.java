@@ -11,11 +11,11 @@ import com.rivanne.transport.OffloadableConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * What one matching loop has seen of the cancel-on-disconnect sessions on all gateways, whether or
@@ -33,8 +33,9 @@ public final class SessionPresence {
   // Of the sessions that have lost a connection within the longest grace period, oldest first.
   private final SequencedMap<Long, ConnectionEnd> connectionEnds = new LinkedHashMap<>();
   private final Dismissals dismissals = new Dismissals();
-  // Those whose own link tells of their sessions, if only by its silence or its close.
-  private final Set<GatewayLoop> linkedLoops = new HashSet<>();
+  // The start times of those whose own link tells of their sessions, if only by its silence or its
+  // close. A loop with another start time has restarted, and has yet to connect.
+  private final Map<GatewayLoop, Long> linkedLoops = new HashMap<>();
   // The gateways that have closed a working link, and so refuse a client's connection at once.
   private final BitSet exitedGatewayIds = new BitSet();
   private final EventLoop loop;
@@ -85,14 +86,21 @@ public final class SessionPresence {
 
   /** Keeps periods from starting while the sessions' gateway loop has yet to connect. */
   public void applyForwarded(ForwardedPresence sessions) {
-    if (!linkedLoops.contains(new GatewayLoop(sessions.gatewayId(), sessions.loopIndex()))) {
+    var source = new GatewayLoop(sessions.gatewayId(), sessions.loopIndex());
+    if (!isLinked(source, sessions.startTimeNs())) {
       sessions.sessionIds().forEach(sessionId -> onDismissal(sessionId, /* hasRelay= */ false));
     }
   }
 
   /** Returns whether {@code source} had yet to connect. */
-  boolean addLinkedLoop(GatewayLoop source) {
-    return linkedLoops.add(source);
+  boolean addLinkedLoop(GatewayLoop source, long startTimeNs) {
+    boolean wasLinked = isLinked(source, startTimeNs);
+    linkedLoops.put(source, startTimeNs);
+    return !wasLinked;
+  }
+
+  private boolean isLinked(GatewayLoop source, long startTimeNs) {
+    return Long.valueOf(startTimeNs).equals(linkedLoops.get(source));
   }
 
   /** Call when this node has closed a working link, which {@code source} will replace. */
