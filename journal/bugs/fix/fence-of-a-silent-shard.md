@@ -20,6 +20,10 @@ A Logon therefore no longer waits for the silent shard once the session's list h
 To the others, it equals an outage of that shard, during which a Logon must succeed. One of these two promises would have to go. Likewise, a request that the leader has logged before it heard of the closure commits with its log.
 In both cases the session gets the reports, and its own requests and queries on that shard follow the fence.
 
+**Still open: eviction.** An independent test of the clients (a model) suspected it, and the simulator shows it. If 4,096 further closures follow while the shard is down and the old gateway is paused, every loop has forgotten the first, and the order executes.
+A connection that stays logged on still repeats its closure, in a race with the old gateway. `shouldFenceEarlierConnectionAfterManyLaterClosures` is expected to fail, and its twin with 4,032 closures passes.
+A larger capacity only moves the limit, and every new link carries the whole list. An exact rule must keep a closure until every shard has logged it, which no loop knows today. Neither was built.
+
 **Tests.** `FixShardOutageTest.shouldFenceEarlierConnectionAfterTheLaterOneHasEnded`, `shouldFenceEarlierConnectionInAnyOrderOfReturns` (which also kills the new gateway), `shouldLogOnAfterAnyNumberOfTakeoversDuringAnOutage`, and `ClosedStreamsTest`.
 
 **Cost.** About 10 bytes in each direction of each link for a takeover, up to 50 KiB for a new link, and up to 4,096 lookups for a new leader. A shard may log a closure twice. The order path checks one list for each log entry. None of it was measured.

@@ -3,9 +3,13 @@ package com.rivanne.simulation;
 import static com.rivanne.simulation.SimulatedInitiator.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rivanne.client.ClientOptions;
+import com.rivanne.client.SessionListener;
 import com.rivanne.cluster.Role;
+import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.StreamClosures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -136,6 +140,73 @@ class FixShardOutageTest extends FixScenario {
     var observer = new ScriptedInitiator(run, "OBSERVER", 1);
     observer.logOn(gateways.getFirst());
     assertMessages(observer.exchangeMessage("35=H" + reference), "58=unknown_order");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nodes remember only the latest 4,096 closures for a shard that is down",
+      withExceptions = AssertionError.class)
+  void shouldFenceEarlierConnectionAfterManyLaterClosures() {
+    assertFencedAfterLaterClosures(/* connectionCount= */ 65);
+  }
+
+  @Test
+  void shouldFenceEarlierConnectionAfter4032LaterClosures() {
+    assertFencedAfterLaterClosures(/* connectionCount= */ 63);
+  }
+
+  /**
+   * Each connection closes {@link StreamClosures#MAX_STREAMS} streams, as that many takeovers do.
+   */
+  private void assertFencedAfterLaterClosures(int connectionCount) {
+    List<SimulatedNode> gateways = cluster.getNodes(Role.GATEWAY);
+    String reference = "|11=late|54=1|55=SIM" + (1 - STATE_SHARD);
+    var first = new ScriptedInitiator(run, "ENGINE", 1);
+    first.logOn(gateways.getFirst());
+    gateways.getFirst().getHost().pauseProcess();
+    first.sendMessage("35=D|40=2|44=10|38=10" + reference);
+    stopShard(1 - STATE_SHARD);
+    runFor(5);
+    var second = new ScriptedInitiator(run, "ENGINE", 1);
+    assertMessages(second.logOn(gateways.getLast()), "35=A");
+    second.disconnect();
+    for (int index = 0; index < connectionCount; index++) {
+      closeStreams(gateways.getLast(), (long) index * StreamClosures.MAX_STREAMS);
+    }
+    restartNodes();
+    runFor(5);
+
+    gateways.getFirst().getHost().resumeProcess();
+
+    runFor(10);
+    var observer = new ScriptedInitiator(run, "OBSERVER", 1);
+    observer.logOn(gateways.getLast());
+    assertMessages(observer.exchangeMessage("35=H" + reference), "58=unknown_order");
+  }
+
+  private void closeStreams(SimulatedNode gateway, long firstStreamId) {
+    var venue = SimulatedInitiator.createVenue(run, gateway);
+    List<Reason> reasons = new ArrayList<>();
+    venue
+        .loop()
+        .execute(
+            () -> {
+              var client =
+                  venue.openSession(
+                      SimulatedCluster.TOKEN, ClientOptions.DEFAULT, new SessionListener() {});
+              for (int index = 0; index < StreamClosures.MAX_STREAMS; index++) {
+                client.submitQuery(
+                    StreamClosures.createQuery(STATE_SHARD, firstStreamId + index),
+                    result -> {
+                      reasons.add(result.reason());
+                      if (reasons.size() == StreamClosures.MAX_STREAMS) {
+                        client.close();
+                      }
+                    });
+              }
+            });
+    waitUntil(() -> reasons.size() == StreamClosures.MAX_STREAMS);
+    assertThat(reasons).containsOnly(Reason.NONE);
   }
 
   @Test

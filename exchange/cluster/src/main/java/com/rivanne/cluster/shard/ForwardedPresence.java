@@ -12,10 +12,14 @@ import java.util.List;
  *
  * @param startTimeNs as in {@link PresenceUpdate}
  */
-public record ForwardedPresence(int gatewayId, int loopIndex, long startTimeNs, List<Long> sessionIds) {
+public record ForwardedPresence(
+    int gatewayId, int loopIndex, long startTimeNs, List<Long> sessionIds) {
   public static ForwardedPresence readFrom(ByteReader frame) {
     return new ForwardedPresence(
-        frame.readVarInt(), frame.readVarInt(), frame.readLong(), ListCodec.readList(frame, ByteReader::readLong));
+        frame.readVarInt(),
+        frame.readVarInt(),
+        frame.readLong(),
+        ListCodec.readList(frame, ByteReader::readLong));
   }
 
   public void send(Connection connection) {

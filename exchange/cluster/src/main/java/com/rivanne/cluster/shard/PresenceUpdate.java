@@ -55,7 +55,8 @@ public record PresenceUpdate(int loopIndex, long startTimeNs, List<SessionEvent>
   }
 
   public static PresenceUpdate readFrom(ByteReader frame) {
-    return new PresenceUpdate(frame.readInt(), frame.readLong(), ListCodec.readList(frame, SessionEvent::readFrom));
+    return new PresenceUpdate(
+        frame.readInt(), frame.readLong(), ListCodec.readList(frame, SessionEvent::readFrom));
   }
 
   public void send(Connection connection) {

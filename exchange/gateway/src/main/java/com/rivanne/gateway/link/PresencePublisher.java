@@ -35,7 +35,8 @@ public final class PresencePublisher {
 
   /** Takes the sessions to report to {@code nodeIds} through other gateways. */
   public interface Forwarder {
-    void reportSessions(int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds);
+    void reportSessions(
+        int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds);
   }
 
   /** Each new link gets {@code event} for {@code retentionNs}. */

@@ -50,11 +50,13 @@ public final class PresenceForwarder {
   }
 
   /** Makes one attempt. Thread-safe. */
-  public void reportSessions(int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds) {
+  public void reportSessions(
+      int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds) {
     loop.execute(() -> sendReport(loopIndex, startTimeNs, nodeIds, sessionIds));
   }
 
-  private void sendReport(int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds) {
+  private void sendReport(
+      int loopIndex, long startTimeNs, List<Integer> nodeIds, List<Long> sessionIds) {
     Links.updateLinks(
         links,
         view.getConfig().getNodes(Role.GATEWAY),
@@ -83,6 +85,7 @@ public final class PresenceForwarder {
     List<Integer> nodeIds = ListCodec.readList(frame, ByteReader::readVarInt);
     List<Long> sessionIds = ListCodec.readList(frame, ByteReader::readLong);
     nodeSender.accept(
-        nodeIds, new ForwardedPresence(connection.getPeerNodeId(), loopIndex, startTimeNs, sessionIds));
+        nodeIds,
+        new ForwardedPresence(connection.getPeerNodeId(), loopIndex, startTimeNs, sessionIds));
   }
 }

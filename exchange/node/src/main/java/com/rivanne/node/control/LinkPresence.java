@@ -63,7 +63,8 @@ public final class LinkPresence {
   public void applyUpdate(int gatewayId, PresenceUpdate update) {
     var sender = new GatewayLoop(gatewayId, update.loopIndex());
     // A link starts with the recent dismissals, which an earlier link has reported too.
-    boolean skipsDismissals = source == null && !allLinks.addLinkedLoop(sender, update.startTimeNs());
+    boolean skipsDismissals =
+        source == null && !allLinks.addLinkedLoop(sender, update.startTimeNs());
     for (SessionEvent event : update.events()) {
       long sessionId = event.sessionId();
       long timeNs = gatewayClock.convertTimeNs(event.timeNs(), allLinks.getTimeNs());

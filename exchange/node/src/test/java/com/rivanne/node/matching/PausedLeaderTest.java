@@ -91,7 +91,8 @@ class PausedLeaderTest extends MatchingRoleFixture {
   }
 
   private void announceSession(RecordingGateway link) {
-    var update = new PresenceUpdate(0, 0, List.of(new SessionEvent(SESSION_ID, State.CONNECTED, 0)));
+    var update =
+        new PresenceUpdate(0, 0, List.of(new SessionEvent(SESSION_ID, State.CONNECTED, 0)));
     runOnHost(gatewayHost, () -> update.send(link.connection));
   }
 }
