@@ -1,7 +1,7 @@
 # The changed checks since 0.4.0
 
 The existing checks and promises that changed after `dcb685cb`. The first two tables are from an independent test (a model). The others are from
-an independent review (a model), which also read the checks of those two tables, up to commit `18d90985`. Neither wrote the changes. Files that only gained tests are omitted.
+an independent review (a model), which also read the checks of those two tables, up to commit `b93a0c3c`. Neither wrote the changes. Files that only gained tests are omitted.
 
 ## Found looser at first
 
@@ -46,9 +46,11 @@ Nobody has reviewed these restorations.
 | `TransactTimeTest` | Two exemptions of the model had no expected failure: a refused cancel on a later day, and a mass cancel from before the upgrade | Each has one |
 | `CreditLimitTest` | The case with 25,000 firms had lost the default cap | It runs with both caps |
 | `scripts/mutants.toml` | `silence-of-an-unread-socket` **survived**, because a lease now returns the socket long before a link counts as silent | `socket-lease-never-expires` replaces it, and is caught. No test pins `checkReadProgress`, which is now a second guard. |
+| `FixDelayedOriginalTest` | `fix-arrival-dates-request` **survived**, because equal terms now refuse the delayed order too | A new case with other terms catches it |
+| `EntryBuilderTest`, unchanged | `draft-captures-unflushed-index` **survived**, also in `VerdictEquivalenceTest`, because the first draft now completes every flush. `verdict-trusts-outdated-prefetch` **survived** its test, whose prefetch preceded every request. | Each case starts with an earlier draft or request, and catches its mutant |
 | `credit.pml` and its README | Claimed to cover an auction's end, whose check was removed | They no longer do |
 
-The other 16 new or changed mutants were run, and all were caught. No mutant of 0.4.0 is gone, and each of the 100 matches its code once.
+The other 16 new or changed mutants and 64 unchanged ones were run, and all were caught. No mutant of 0.4.0 is gone, and each of the 100 matches its code once.
 
 **One open bug.** With `-DretryModel.runCount=900` instead of 100, the model finds a refused retry of an order that later executes. The original is from before the upgrade, the next day has reused its ID with other terms,
 and the retry carries that day. By reading, `RetryGuard.needsRefusalRecord` sees only the later use and records nothing, so the archiving of the first day ends the refusal. The manual says that it lasts.
@@ -91,8 +93,8 @@ The model has no replace and no mass cancel. `EarlierDayRequestTest` requires th
 | `DiskHealthTest`, `RandomizedGroupRun` | Only the new kind of worker and the new kind of run have other rules |
 | `ChangeChecker`, `ControlTimeline`, `PresenceChecks`, `ChangeOperator`, `Fault`, `Scenario`, `SettingsGenerator` | New rules and faults, which shift what each seed draws |
 | `credit.pml`, `boots.pml`, `membership.pml`, `cases.txt` | The bound is the limit itself, and every guard has a failing case. The quick credit cases were run. |
-| `AuctionPhasesTest`, `AuctionPriceTest`, `ScheduleStateTest`, `TradingScheduleTest`, `NaiveMarket`, `NaiveVenue`, the two reports with `PossResend` in `FixSessionTest` | As exact, for the new rules |
-| `FixResendTest`, `FixShardOutageTest`, `GracePeriodScenarioTest`, `CreditBoundTest`, `IndexSegmentTest`, `BlockPackerTest`, `NodeWarmUpTest`, `fills.test.js` | Stricter |
+| `AuctionPhasesTest`, `AuctionPriceTest`, `ScheduleStateTest`, `TradingScheduleTest`, `PhaseTableTest`, `NaiveMarket`, `NaiveVenue`, the two reports with `PossResend` in `FixSessionTest` | As exact, for the new rules |
+| `FixResendTest`, `FixShardOutageTest`, `FixGracePeriodTest`, `GracePeriodScenarioTest`, `CreditBoundTest`, `IndexSegmentTest`, `BlockPackerTest`, `NodeWarmUpTest`, `fills.test.js` | Stricter |
 | `RequestRoutingTest`, `ControlScenarioTest`, `WallClockScenarioTest`, `ReopenTest`, `MachineTest`, `ClusterConfigurationTest`, `FlowRecorder` and the fixtures | Share their set-up, or follow the code |
 
 `.ci/run`, `testing/system-tests/interfaces`, the stored clusters and the stored backups are unchanged. No test was disabled.
@@ -121,9 +123,9 @@ The verdicts on keeping a promise come from reading the code's tests and the jou
 | A resent cancel executes | Not after a Logon that was too low, a change of credential or a reset | No: it may have executed before | No |
 | Arrived reports are not repeated after a disconnect | They are, with a flag, if the gateway missed a session message | No: a rejected fill would be lost | No |
 | A new FIX session starts from now | Only with `MsgSeqNum` 1 | No: a token rotation would lose fills | Yes |
-| A Logon with contradictory numbers is refused | One that is too low passes after 10 s, or after a refused reset | Only with the lockout of an engine that has reset | No |
+| A Logon with contradictory numbers is refused | One that is too low passes after 10 s, or after a refused reset | Only with the lockout of an engine that has reset | In part: the known issues imply it, and the changelog lists the fix |
 | After a disconnect, messages that were read are processed for 4 s | Until the next Logon | No: they could follow its mass cancel | No; the changelog lists the fix |
-| A Logon needs the shard that stores its session | It needs two of three stores, and both shards after a recovery of the ledger | Only with the outage that one shard caused | No |
+| A Logon needs the shard that stores its session | It needs two of three stores, and both shards after a recovery of the ledger | Only with the outage that one shard caused | In part: not for the recovery |
 | A grace period starts at once on a close | 3 s after the venue ends a session, and up to 60 s for FIX while a gateway is silent | Only by cancelling healthy clients' orders. The 60 s are a choice. | Yes for FIX; no for the 3 s of other clients |
 | A request beyond the window waits 5 s | It is `busy` at once if it would wait over 3.5 s. A session that retries in order can wait longer. | **Yes.** It trades acceptances for earlier refusals. | The longer wait only; the changelog lists the other under speed |
 | After `disk_full`, every uncross waits for 50 epochs of accepted orders | A full heap delays a session's last auction by at most 600 epochs | No: the day close, which frees the heap, waits for it | No, and the changelog says that no auction uncrosses then |
@@ -145,5 +147,5 @@ The verdicts on keeping a promise come from reading the code's tests and the jou
 ## Not reviewed
 
 - The changes to `docs/contributors`, `docs/performance.md` and `docs/operators/commands.md`, and the bodies of the tests that are new since 0.4.0. In those tests, only removed assertions were searched for.
-- The two changed rows of `PhaseTableTest`, and the copy of the reproduction `non_ascii_path_stops_other_cluster`.
-- The steps of `credit.pml` against the code. The `full` cases, the other models and the 83 unchanged mutants were not run, nor was any system test.
+- The copy of the reproduction `non_ascii_path_stops_other_cluster`.
+- The steps of `credit.pml` against the code. The `full` cases, the other models and the 16 unchanged mutants that name `SimulationTest` were not run, nor was any system test.

@@ -288,7 +288,10 @@ class EntryBuilderTest {
   @Test
   void shouldFindTheIdsOfAnUnfinishedFlushInADraft() {
     EntryBuilder builder = shard.getBuilder();
-    assertThat(builder.enableDrafts()).isTrue();
+    // The first draft completes every flush, because it captures the highest IDs.
+    EntryDraft firstDraft = releaseDraft(List.of(createBid(2000)));
+    firstDraft.prepareEntries();
+    shard.applyOwnEntries(List.of(takeEntry(firstDraft)));
     builder.lendKeyFlush().run();
     builder.lendKeyFlush().run();
     List<OrderRequest> orders =
@@ -410,6 +413,8 @@ class EntryBuilderTest {
   @ValueSource(ints = {0, 100})
   void shouldNotTrustAPrefetchFromBeforeTheIdWasUsed(int laterOrderCount) {
     PrefetchedRequests prefetched = new PrefetchedRequests();
+    // A prefetch before the first applied request is never trusted.
+    submitAlone(createBuy("0", 1, 100));
     List<OrderRequest> order = List.of(createBuy("1", 1, 100));
     shard.getBuilder().prefetchRecords(encodeBatch(order), prefetched, 1);
     Result firstResult = submitAlone(order.getFirst());

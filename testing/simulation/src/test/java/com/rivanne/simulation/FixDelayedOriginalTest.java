@@ -51,6 +51,22 @@ class FixDelayedOriginalTest extends FixScenario {
     assertMessages(observer.received, "150=0", "150=C", "150=0");
   }
 
+  /** Equal terms would refuse the order even if its arrival gave it its day. */
+  @Test
+  void shouldNotExecuteOrderAfterOtherTermsHaveUsedItsId() {
+    var observer = logOn("OBSERVER", "RIVANNE", Map.of(7001, "1"));
+    buyer.setOutputDelay(DELAY);
+    buyer.sendMessage(ORDER);
+    observer.clockError = Duration.ofSeconds(-1);
+    observer.sendMessage(ORDER.replace("38=10", "38=20"));
+    waitUntil(() -> !observer.received.isEmpty());
+
+    closeFirstDay(false);
+
+    assertMessages(observer.received, "150=0", "150=C");
+    assertThat(listRefusals()).containsExactly(UNKNOWN);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldNotExecuteMassCancelAfterRetryOverAnotherInterface(boolean arrivesInResend) {
