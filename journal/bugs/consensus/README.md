@@ -15,3 +15,4 @@
 - [A wiped voter was `up` without its shard](voter-without-replica.md)
 - [A deposed leader answered a read under its successor's term](read-after-its-term.md)
 - [Leaders moved in a circle while a shared disk was saturated](leaders-leave-a-shared-disk.md)
+- [A superseded process ended the one that had replaced it](superseded-process-won.md)

@@ -34,7 +34,7 @@ which is the bug. It now requires that the original waits in its handshake, and 
 **On real processes,** with 8 shards and a copy at its own address, exactly one of the two exited in 6 of 6 trials, 6 to 9 s after the copy's `up`.
 A copy that reached one peer exited both times. One that reached both peers remained in 2 of 4, so the survivor need not be the original.
 
-**Cost.** A handshake has 24 more bytes. An exit takes three changes of a peer's connection, in which the two may supersede each other once more.
+**Cost.** A handshake has 24 more bytes. An exit takes three changes of a peer's connection. The fix first let [the superseded process win](superseded-process-won.md).
 
 **What remains.** A process that is killed just after it has sent a dismissal still ends the other; no protocol can exclude that. A process that shares no peer with the other is never told, and keeps running without a vote.
 That may explain the two trials in which both ran: nobody connects to a copy at its own address, and the node with the highest ID connects to nobody.

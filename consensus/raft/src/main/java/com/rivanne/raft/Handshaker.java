@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * majority of the ledger nodes has confirmed the file's revision.
  */
 final class Handshaker {
+  // In election timeouts. A running rival regains a peer's connection several times within it.
+  private static final int RIVAL_TIMEOUT_FACTOR = 10;
+
   private final RaftConfig config;
   private final LocalState local;
   private final BootRegistry boots;
@@ -36,6 +39,8 @@ final class Handshaker {
   private @Nullable Membership reportedMembership;
   private List<Integer> hostNodeIds = List.of();
   private int ticksSinceRequest;
+  private int ticksUntilAnnouncement;
+  private boolean hasRecentHandshake;
 
   Handshaker(RaftConfig config, LocalState local, BootRegistry boots, ProcessArbiter arbiter) {
     this.config = config;
@@ -59,8 +64,17 @@ final class Handshaker {
     return answers;
   }
 
+  /**
+   * Starts again after a higher boot has superseded the local one. If that boot's process still
+   * runs, it must get the time to dismiss this one, which would otherwise supersede and dismiss it.
+   */
+  void restartAsSuperseded() {
+    ticksUntilAnnouncement = RIVAL_TIMEOUT_FACTOR * config.electionTicks();
+    restartHandshake();
+  }
+
   /** Starts the first round again, under a higher boot ID. */
-  void restartHandshake() {
+  private void restartHandshake() {
     boots.drawBootId();
     startRound();
   }
@@ -99,7 +113,7 @@ final class Handshaker {
     }
     if (!boots.hasHighestReservation()) {
       restartHandshake();
-    } else if (listAwaitedTargetIds().isEmpty()) {
+    } else if (ticksUntilAnnouncement == 0 && listAwaitedTargetIds().isEmpty()) {
       boots.announceBoot();
       startRound();
     }
@@ -151,6 +165,11 @@ final class Handshaker {
 
   void onTick() {
     if (!isComplete() && ++ticksSinceRequest >= config.heartbeatTicks()) {
+      // No dismissal can arrive while no peer answers, so that time does not count.
+      if (hasRecentHandshake) {
+        ticksUntilAnnouncement = Math.max(0, ticksUntilAnnouncement - ticksSinceRequest);
+      }
+      hasRecentHandshake = false;
       requestAnswers();
     }
   }
@@ -181,6 +200,7 @@ final class Handshaker {
 
   /** Takes a handshake whose term, membership and boot vector the replica has adopted. */
   void onHandshake(int peerId, Message message, Handshake handshake) {
+    hasRecentHandshake = true;
     if (handshake.replyRequested()) {
       receiverIds.set(peerId);
     }

@@ -269,7 +269,7 @@ final class RoleMachine {
     elector.abandonCampaign();
     receiver = null;
     local.endBoot();
-    handshaker.restartHandshake();
+    handshaker.restartAsSuperseded();
   }
 
   private void onLeaderRequest(int peerId, LeaderRequest request) {

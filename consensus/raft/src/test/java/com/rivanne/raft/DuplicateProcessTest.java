@@ -117,6 +117,20 @@ class DuplicateProcessTest {
     assertThat(List.of(isOriginalUp, isDuplicateUp)).contains(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5, 20})
+  void shouldStopTheSupersededProcessWhenItReturnsToAllPeers(int heldTicks) {
+    admitDuplicate();
+
+    for (int round = 0; round < 6; round++) {
+      reconnectPeers(group, 0, 1);
+      group.runTicks(heldTicks);
+    }
+
+    assertThat(group.duplicate.isUp()).isTrue();
+    assertThat(group.getNode(2).isUp()).isFalse();
+  }
+
   @Test
   void shouldKeepTheOriginalIfTheProcessThatSupersededItHasEnded() {
     admitDuplicate();
