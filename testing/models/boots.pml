@@ -24,7 +24,7 @@
 #define RESUME true /* A trusted replica may restart under its stored boot ID. */
 #endif
 #ifndef SNAPSHOTS
-#define SNAPSHOTS false /* Any number of the other nodes may lose only their snapshots. No disk is old. */
+#define SNAPSHOTS false /* Any number of the other nodes may lose only their snapshots. */
 #endif
 #ifndef MACHINES
 #define MACHINES 2
@@ -43,7 +43,7 @@
 mtype = {
   reservation, announcement_quorum, stored_boots, boots_in_votes, boots_in_handshakes,
   boots_in_memberships, current_disk, formatted_is_damaged,
-  every_voter, group_creation, covered_log
+  every_voter, group_creation, covered_log, every_lost_log
 };
 
 /* -DGOAL=name asserts that an event never happens. The violation shows that the model has it. */
@@ -96,7 +96,7 @@ byte announced_id[PROCESSES];
 byte phase[PROCESSES];
 byte trust[PROCESSES];
 byte boot_id[PROCESSES];
-byte lost_entry_count[PROCESSES] = UNKNOWN_COUNT; /* StoredState.lostLogEnd. */
+byte lost_entry_count[PROCESSES] = UNKNOWN_COUNT; /* LostLog.end. */
 byte answered_nodes[PROCESSES];
 byte trusted_nodes[PROCESSES];
 
@@ -118,7 +118,7 @@ byte peer_start_count;
 byte has_resumed;
 
 hidden byte member, nodes, trusted, damaged_count, highest_id, is_valid, has_quorum;
-hidden byte longest_count, covered_count;
+hidden byte longest_count, covered_count, has_uncovered_log;
 
 #define self (_pid % PROCESSES)
 #define IS_NODE_0(process) (NODE(process) == 0)
@@ -196,7 +196,6 @@ inline draw_boot_id(nonce) {
 inline start_boot(disk, nonce) {
   d_step {
     MAY_START(nonce) && (disk == TRUSTED || disk == DAMAGED || (disk == FORMATTED) == FORMAT) &&
-    !(SNAPSHOTS && disk == SUSPECT) &&
     (disk == TRUSTED && (!IS_NODE_0(self) || last_machine == self) || MAY_LOSE_DATA) ->
     printf("%d starts on disk %d\n", self, disk);
     resign(self);
@@ -250,7 +249,7 @@ inline resume_boot() {
   }
 }
 
-/* The hard state is intact, and the log shows only where it ended. */
+/* The hard state is intact, and only a peer can use the log. */
 inline lose_snapshot() {
   d_step {
     SNAPSHOTS && !IS_NODE_0(self) && peer_start_count < MAX_PEER_STARTS && trust[self] < DAMAGED ->
@@ -261,6 +260,18 @@ inline lose_snapshot() {
     entry_count[self] = 0;
     trust[self] = DAMAGED;
     phase[self] = ANNOUNCING
+  }
+}
+
+/* LocalState.appendOrphanedEntries, one entry at a time. */
+inline append_orphaned_entry(sender) {
+  d_step {
+    SNAPSHOTS && sender < PROCESSES && phase[self] != DOWN && trust[self] < DAMAGED && leader != self &&
+    lost_entry_count[sender % PROCESSES] != UNKNOWN_COUNT &&
+    lost_entry_count[sender % PROCESSES] > entry_count[self] ->
+    printf("%d appends an orphaned entry of %d\n", self, sender);
+    term[self] = MAX(term[self], term[sender]);
+    entry_count[self]++
   }
 }
 
@@ -352,6 +363,7 @@ inline evaluate_quorum(processes, min_phase, uses_boots) {
   }
   longest_count = 0;
   covered_count = 0;
+  has_uncovered_log = false;
   for (member : 0 .. NODES) {
     longest_count = MAX(longest_count,
       (CONTAINS(processes, member) && trust[member] < DAMAGED -> entry_count[member] + 1 : 0))
@@ -359,13 +371,17 @@ inline evaluate_quorum(processes, min_phase, uses_boots) {
   for (member : 0 .. NODES) {
     covered_count = covered_count +
       (CONTAINS(processes, member) && lost_entry_count[member] != UNKNOWN_COUNT &&
-       GUARD(covered_log, lost_entry_count[member] < longest_count))
+       GUARD(covered_log, lost_entry_count[member] < longest_count));
+    has_uncovered_log = has_uncovered_log ||
+      CONTAINS(processes, member) && lost_entry_count[member] != UNKNOWN_COUNT &&
+      !GUARD(covered_log, lost_entry_count[member] < longest_count)
   }
   has_quorum = is_valid &&
     (!CONTAINS(processes, 0) || IS_CURRENT(0, highest_id)) &&
     (!CONTAINS(processes, NODES) || IS_CURRENT(NODES, highest_id)) &&
     (IS_MAJORITY(trusted, version[self]) ||
-     IS_UNANIMOUS(nodes, version[self]) && 2 * (damaged_count - covered_count) <= VOTERS)
+     IS_UNANIMOUS(nodes, version[self]) && 2 * (damaged_count - covered_count) <= VOTERS &&
+     GUARD(every_lost_log, !has_uncovered_log))
 }
 
 inline finish_peer_handshake(processes) {
@@ -498,6 +514,7 @@ proctype Replica() {
        :: start_on_any_disk(2)
        :: resume_boot()
        :: lose_snapshot()
+       :: FOR_ANY_PROCESS(append_orphaned_entry)
        :: FOR_ANY_PROCESS(deliver_handshake)
        :: d_step { !IS_NODE_0(self) -> merge_boots(self, sent_reserved_id, 0) }
        :: d_step { !IS_NODE_0(self) -> merge_boots(self, sent_announced_id, sent_announced_id) }

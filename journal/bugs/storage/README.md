@@ -17,6 +17,7 @@
 - [A group of full nodes could change neither its leader nor its members](leadership-without-a-reserve.md)
 - [Damage to the write-ahead log of a running node](log-scrubbing.md)
 - [A corrupt snapshot beside an empty disk halts a shard](lost-snapshot-vote.md)
+- [A corrupt snapshot beside an old disk lost an acknowledged order](lost-snapshot-beside-old-disk.md)
 - [A replica that pins the write-ahead log](pinned-wal.md)
 - [A full leader never repaired its corrupt file](repair-on-a-full-leader.md)
 - [A restored host passed as current](restorable-sync-record.md)

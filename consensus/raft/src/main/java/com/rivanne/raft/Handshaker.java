@@ -221,6 +221,7 @@ final class Handshaker {
     if (rivals.onHandshake(peerId, handshake)) {
       receiverIds.set(peerId);
     }
+    local.sendOrphanedEntries(peerId, handshake.attestation());
     // An unannounced sender's vector names its previous boot, which did not give this answer.
     boolean isAnswer =
         boots.isAnnounced()

@@ -5,6 +5,7 @@ import com.rivanne.raft.Message.Body;
 import com.rivanne.raft.Message.Handshake;
 import com.rivanne.raft.Message.HeartbeatResponse;
 import com.rivanne.raft.Message.LeaderRequest;
+import com.rivanne.raft.Message.OrphanedEntries;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,7 +26,7 @@ final class LocalState {
   private final List<WithheldMessage> withheldMessages = new ArrayList<>();
   private final BootRegistry boots;
   private final RaftLog log;
-  private final LogEnd lostLogEnd;
+  private LostLog lostLog;
   private long term;
   private Membership membership;
   private List<Integer> peerIds;
@@ -47,13 +48,13 @@ final class LocalState {
       RaftConfig config,
       HardState hardState,
       RaftLog log,
-      LogEnd lostLogEnd,
+      LostLog lostLog,
       BootRegistry boots,
       WriteTracker writes,
       RaftOutput output) {
     this.config = config;
     this.log = log;
-    this.lostLogEnd = lostLogEnd;
+    this.lostLog = lostLog;
     this.boots = boots;
     this.writes = writes;
     this.output = output;
@@ -176,6 +177,7 @@ final class LocalState {
     Trust previous = trust;
     trust = Trust.TRUSTED;
     hasCaughtUp = true;
+    lostLog = LostLog.UNKNOWN;
     if (previous == Trust.DAMAGED) {
       repairWriteNumber = writeHardState();
     } else if (previous == Trust.SUSPECT) {
@@ -188,8 +190,26 @@ final class LocalState {
   }
 
   Attestation createAttestation() {
-    LogEnd logEnd = trust == Trust.DAMAGED ? lostLogEnd : log.getEnd();
+    LogEnd logEnd = trust == Trust.DAMAGED ? lostLog.end() : writes.getDurableEnd();
     return new Attestation(trust, mayCreateGroup(), membership, boots.getVector(), logEnd);
+  }
+
+  /** Sends the next entries of the lost log, if the peer's log is an undamaged prefix of it. */
+  void sendOrphanedEntries(int peerId, Attestation peer) {
+    List<Entry> entries = lostLog.getEntriesAfter(peer.logEnd(), config.maxAppendBytes());
+    if (peer.trust() != Trust.DAMAGED && !entries.isEmpty()) {
+      sendMessage(peerId, new OrphanedEntries(peer.logEnd(), entries));
+    }
+  }
+
+  /**
+   * Extends the log without a leader. That is safe because it remains a prefix of a former leader's
+   * log, and that leader gets no acknowledgement. Call only while no leader is known.
+   */
+  void appendOrphanedEntries(OrphanedEntries orphaned) {
+    if (trust != Trust.DAMAGED && log.getEnd().equals(orphaned.previous())) {
+      orphaned.entries().forEach(log::appendEntry);
+    }
   }
 
   void sendMessage(int receiverId, Body body) {

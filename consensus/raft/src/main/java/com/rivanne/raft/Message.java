@@ -31,11 +31,20 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * in order among themselves; reordering them is safe but causes retransmissions.
    */
   public boolean isBulk() {
-    return body instanceof Append;
+    return body instanceof Append || body instanceof OrphanedEntries;
+  }
+
+  /** Returns whether this message is accepted from or for a boot other than the current one. */
+  boolean isValidForAnyBoot() {
+    return body instanceof Handshake || body instanceof OrphanedEntries;
   }
 
   /** Returns an equivalent message that borrows no array; see {@link Entry}. */
   public Message copy() {
+    if (body instanceof OrphanedEntries(LogEnd previous, List<Entry> entries)) {
+      var orphaned = new OrphanedEntries(previous, entries.stream().map(Entry::copy).toList());
+      return new Message(senderBootId, receiverBootId, term, orphaned);
+    }
     if (!(body instanceof Append append)) {
       return this;
     }
@@ -132,12 +141,14 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
     }
   }
 
+  /** Entries of the sender's {@link LostLog} that follow {@code previous}. Has no response. */
+  public record OrphanedEntries(LogEnd previous, List<Entry> entries) implements Body {}
+
   /** Tells the sender of a message from an earlier term about the current one. */
   public record TermNotice() implements Body {}
 
   /**
-   * Reports the sender's durable term, membership and boot vector. The only body that is accepted
-   * from or for a boot other than the current one.
+   * Reports the sender's durable term, membership and boot vector.
    *
    * @param rivalClaim the last claim of a second process of the receiver's node; see {@link
    *     RivalDetector}
@@ -166,7 +177,7 @@ public record Message(long senderBootId, long receiverBootId, long term, Body bo
    * A replica's recovery state at the moment of a vote or a handshake.
    *
    * @param mayCreateGroup see {@link HardState}
-   * @param logEnd the end of the replica's log, or {@link StoredState#lostLogEnd} if it is damaged
+   * @param logEnd the durable end of the replica's log, or {@link LostLog#end} if it is damaged
    */
   public record Attestation(
       Trust trust,

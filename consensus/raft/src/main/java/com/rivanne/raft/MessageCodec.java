@@ -13,6 +13,7 @@ import com.rivanne.raft.Message.CommitNotice;
 import com.rivanne.raft.Message.Handshake;
 import com.rivanne.raft.Message.Heartbeat;
 import com.rivanne.raft.Message.HeartbeatResponse;
+import com.rivanne.raft.Message.OrphanedEntries;
 import com.rivanne.raft.Message.ProcessClaim;
 import com.rivanne.raft.Message.Resignation;
 import com.rivanne.raft.Message.SnapshotNotice;
@@ -43,6 +44,7 @@ public final class MessageCodec {
   private static final int VOTE = 10;
   private static final int TERM_NOTICE = 11;
   private static final int HANDSHAKE = 12;
+  private static final int ORPHANED_ENTRIES = 13;
   private static final Trust[] TRUST_LEVELS = Trust.values();
 
   private MessageCodec() {}
@@ -64,10 +66,11 @@ public final class MessageCodec {
     switch (body) {
       case Append(long previousIndex, long previousTerm, long commitIndex, List<Entry> entries) -> {
         writeFields(writer, APPEND, previousIndex, previousTerm, commitIndex);
-        writer.writeVarInt(entries.size());
-        for (int offset = 0; offset < entries.size(); offset++) {
-          entries.get(offset).writeTo(writer);
-        }
+        writeEntries(entries, writer);
+      }
+      case OrphanedEntries(LogEnd previous, List<Entry> entries) -> {
+        writeFields(writer, ORPHANED_ENTRIES, previous.index(), previous.term());
+        writeEntries(entries, writer);
       }
       case AppendAccepted(long matchIndex) -> writeFields(writer, APPEND_ACCEPTED, matchIndex);
       case CommitNotice(long commitIndex) -> writeFields(writer, COMMIT_NOTICE, commitIndex);
@@ -136,6 +139,9 @@ public final class MessageCodec {
               reader.readVarLong(),
               reader.readVarLong(),
               readEntries(reader));
+      case ORPHANED_ENTRIES ->
+          new OrphanedEntries(
+              new LogEnd(reader.readVarLong(), reader.readVarLong()), readEntries(reader));
       case APPEND_ACCEPTED -> new AppendAccepted(reader.readVarLong());
       case COMMIT_NOTICE -> new CommitNotice(reader.readVarLong());
       case APPEND_REJECTED ->
@@ -181,6 +187,13 @@ public final class MessageCodec {
 
   private static ProcessClaim readClaim(ByteReader reader) {
     return new ProcessClaim(reader.readLong(), reader.readLong(), reader.readLong());
+  }
+
+  private static void writeEntries(List<Entry> entries, ByteWriter writer) {
+    writer.writeVarInt(entries.size());
+    for (int offset = 0; offset < entries.size(); offset++) {
+      entries.get(offset).writeTo(writer);
+    }
   }
 
   private static List<Entry> readEntries(ByteReader reader) {

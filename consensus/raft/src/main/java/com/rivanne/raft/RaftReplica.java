@@ -48,7 +48,7 @@ public final class RaftReplica {
             .withTerm(Math.max(stored.hardState().term(), log.getLastTerm()))
             .withDamaged(stored.hardState().damaged() || hasGap);
     var boots = new BootRegistry(config.localId(), hardState.boots(), random);
-    local = new LocalState(config, hardState, log, stored.lostLogEnd(), boots, writes, output);
+    local = new LocalState(config, hardState, log, stored.lostLog(), boots, writes, output);
     if (local.isTrusted()) {
       boots.resumeBoot();
     } else {

@@ -6,6 +6,7 @@ import com.rivanne.raft.Message.FollowerResponse;
 import com.rivanne.raft.Message.Handshake;
 import com.rivanne.raft.Message.Heartbeat;
 import com.rivanne.raft.Message.LeaderRequest;
+import com.rivanne.raft.Message.OrphanedEntries;
 import com.rivanne.raft.Message.Resignation;
 import com.rivanne.raft.Message.SnapshotNotice;
 import com.rivanne.raft.Message.TermNotice;
@@ -152,7 +153,7 @@ final class RoleMachine {
   void onMessage(int peerId, Message message) {
     // This precedes the membership, which must not be stored without the boots that it came with.
     observeBoots(message.getBootVector());
-    if (message.body() instanceof Handshake || admitMessage(peerId, message)) {
+    if (message.isValidForAnyBoot() || admitMessage(peerId, message)) {
       observeTerm(message.term());
       observeMembership(message.findMembership());
       switch (message.body()) {
@@ -161,7 +162,9 @@ final class RoleMachine {
         case VoteRequest request -> onVoteRequest(peerId, message, request);
         case Vote vote -> onVote(peerId, vote);
         case Handshake handshake -> handshaker.onHandshake(peerId, message, handshake);
-        case TermNotice _ -> {}
+        case OrphanedEntries orphaned when getLeaderId() == RaftReplica.NO_LEADER ->
+            local.appendOrphanedEntries(orphaned);
+        case OrphanedEntries _, TermNotice _ -> {}
       }
     }
   }

@@ -11,8 +11,8 @@ import java.util.List;
  * @param firstIndex the index of the first of {@code entries}; ignored if there are none
  * @param entries every stored entry, including those that the snapshot covers, since they show
  *     whether the later ones continue the snapshot
- * @param lostLogEnd if the only damage is a lost snapshot, at least the end of the stored log,
- *     which is unusable without it; otherwise {@link LogEnd#UNKNOWN}
+ * @param lostLog the stored log if the only damage is a lost snapshot; otherwise {@link
+ *     LostLog#UNKNOWN}
  */
 public record StoredState(
     HardState hardState,
@@ -20,7 +20,7 @@ public record StoredState(
     long snapshotTerm,
     long firstIndex,
     List<Entry> entries,
-    LogEnd lostLogEnd) {
+    LostLog lostLog) {
 
   public StoredState(
       HardState hardState,
@@ -28,7 +28,7 @@ public record StoredState(
       long snapshotTerm,
       long firstIndex,
       List<Entry> entries) {
-    this(hardState, snapshotIndex, snapshotTerm, firstIndex, entries, LogEnd.UNKNOWN);
+    this(hardState, snapshotIndex, snapshotTerm, firstIndex, entries, LostLog.UNKNOWN);
   }
 
   /** Returns a state with neither a snapshot nor entries. */

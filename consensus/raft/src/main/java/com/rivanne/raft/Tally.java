@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  *
  * <p>A replica that has lost only its snapshot does not count as damaged beside an undamaged one
  * whose log is as up to date as the lost one. Its term is intact, and with its log it would have
- * granted every vote that the other grants.
+ * granted every vote that the other grants. Without such a replica, all electors are no quorum:
+ * they cannot tell an uncommitted end of the lost log from one that an old disk has forgotten.
  */
 final class Tally {
   private record Answer(int nodeId, Attestation attestation) {
@@ -33,6 +34,14 @@ final class Tally {
     boolean coversLogOf(Answer damaged) {
       return !hasTrust(Trust.DAMAGED)
           && attestation.logEnd().compareWith(damaged.attestation.logEnd()) >= 0;
+    }
+
+    boolean isCoveredByAny(List<Answer> answers) {
+      return answers.stream().anyMatch(other -> other.coversLogOf(this));
+    }
+
+    boolean hasLostLog() {
+      return hasTrust(Trust.DAMAGED) && !attestation.logEnd().equals(LogEnd.UNKNOWN);
     }
 
     boolean hasTrust(Trust trust) {
@@ -54,7 +63,8 @@ final class Tally {
   }
 
   boolean hasQuorum() {
-    return hasTrustedMajority() || (isUnanimous() && !isDamagedMajority(collectAnswers()));
+    return hasTrustedMajority()
+        || (isUnanimous() && !isDamagedMajority(collectAnswers()) && !hasUncoveredLog());
   }
 
   boolean hasTrustedMajority() {
@@ -74,12 +84,16 @@ final class Tally {
     return containsAgreeingSet(collectAnswers(), local.getMembership().getElectorIds().size());
   }
 
-  /** Returns whether a majority is damaged, apart from replicas that may yet create the group. */
+  /**
+   * Returns whether a majority is damaged, apart from replicas that may yet create the group, or
+   * only a lost log has entries that may be committed.
+   */
   boolean isMajorityLost() {
     return isDamagedMajority(
-        collectAnswers().stream()
-            .filter(answer -> !(answer.attestation.mayCreateGroup() && local.getTerm() == 0))
-            .toList());
+            collectAnswers().stream()
+                .filter(answer -> !(answer.attestation.mayCreateGroup() && local.getTerm() == 0))
+                .toList())
+        || (hasUncoveredLog() && isUnanimous() && !hasTrustedMajority());
   }
 
   List<Integer> getAwaitedIds() {
@@ -93,9 +107,15 @@ final class Tally {
     long damagedCount =
         answers.stream()
             .filter(answer -> answer.hasTrust(Trust.DAMAGED) && membership.isVoter(answer.nodeId))
-            .filter(damaged -> answers.stream().noneMatch(other -> other.coversLogOf(damaged)))
+            .filter(damaged -> !damaged.isCoveredByAny(answers))
             .count();
     return 2 * damagedCount > membership.getMinVoterCount();
+  }
+
+  private boolean hasUncoveredLog() {
+    List<Answer> answers = collectAnswers();
+    return answers.stream()
+        .anyMatch(answer -> answer.hasLostLog() && !answer.isCoveredByAny(answers));
   }
 
   private List<Answer> collectAnswers() {

@@ -29,6 +29,12 @@ final class WriteTracker {
     return durableIndex;
   }
 
+  /** Returns the last entry that the stored log or the snapshot durably holds. */
+  LogEnd getDurableEnd() {
+    long index = Math.max(durableIndex, log.getBaseIndex());
+    return new LogEnd(index, log.getTerm(index));
+  }
+
   /** Returns the number of the write. */
   long writeHardState(HardState hardState) {
     output.persistHardState(++lastWriteNumber, hardState);

@@ -3,10 +3,13 @@ package com.rivanne.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica whose snapshot is corrupt, while its hard state and its log are intact. */
 class LostSnapshotTest {
@@ -37,7 +40,7 @@ class LostSnapshotTest {
   }
 
   @Test
-  void shouldHaltBesideAnEmptyDiskIfTheThirdReplicaLacksAnEntry() {
+  void shouldKeepAnEntryBesideAnEmptyDiskIfTheThirdReplicaLacksIt() {
     group.isolateNodes(2);
     group.replicateCommand(0, "a");
 
@@ -46,8 +49,63 @@ class LostSnapshotTest {
     group.healNetwork();
     group.runUntilStable();
 
+    group.assertConverged("a");
+  }
+
+  @Test
+  void shouldKeepAnEntryBesideAnOldDiskIfTheThirdReplicaLacksIt() {
+    StoredState backup = group.getNode(1).disk.copyState();
+    group.isolateNodes(2);
+    group.replicateCommand(0, "a");
+
+    loseSnapshot(0);
+    group.getNode(1).restartFrom(backup);
+    group.healNetwork();
+    group.runUntilStable();
+
+    group.assertConverged("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldHaltIfOnlyTheLostSnapshotHasAnEntry(boolean isOtherDiskEmpty) {
+    StoredState backup = group.getNode(1).disk.copyState();
+    group.isolateNodes(2);
+    group.replicateCommand(0, "a");
+    group.getNode(0).takeSnapshot();
+    group.getNode(0).disk.resetLog(group.getNode(0).disk.snapshotIndex);
+
+    loseSnapshot(0);
+    if (isOtherDiskEmpty) {
+      group.getNode(1).restartEmpty();
+    } else {
+      group.getNode(1).restartFrom(backup);
+    }
+    group.healNetwork();
+    group.runUntilStable();
+
     assertThat(group.getLeaderIds()).isEmpty();
     assertThat(group.getReplica(0).getStatus().waitReason()).isEqualTo(WaitReason.MAJORITY_DAMAGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void shouldElectALeaderAfterAllRebootIfTheLostLogHasUncommittedEntries(int voterCount) {
+    TestGroup rebooted = TestGroup.startGroup(voterCount);
+    TestNode leader = rebooted.getNode(0);
+    rebooted.isolateNodes(0);
+    String[] commands =
+        IntStream.range(0, 50).mapToObj("command %d"::formatted).toArray(String[]::new);
+    Stream.of(commands).forEach(leader::proposeEntry);
+    leader.flush();
+    leader.syncWrites(Integer.MAX_VALUE);
+
+    rebooted.nodes.forEach(TestNode::restartProcess);
+    leader.restartFrom(leader.disk.copyStateWithoutSnapshot());
+    rebooted.healNetwork();
+    rebooted.runUntilStable();
+
+    rebooted.assertConverged(commands);
   }
 
   @ParameterizedTest

@@ -38,6 +38,7 @@ class MessageCodecTest {
             new Message.TimeoutNow(),
             new Message.Resignation(),
             new Message.TermNotice(),
+            new Message.OrphanedEntries(new LogEnd(32, 2), entries),
             new Message.VoteRequest(true, 15, 16, membership, boots),
             new Message.Vote(false, attestation),
             new Message.Handshake(

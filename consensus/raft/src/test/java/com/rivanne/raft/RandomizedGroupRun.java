@@ -62,7 +62,7 @@ final class RandomizedGroupRun {
   }
 
   /**
-   * Any number of snapshots is lost, and no disk is rolled back. That may halt the group, so only
+   * Any number of snapshots is lost beside the other faults. That may halt the group, so only
    * safety is checked.
    */
   void runWithLostSnapshots() {
@@ -224,7 +224,7 @@ final class RandomizedGroupRun {
     }
     damagedIds.set(node.id);
     damageCount++;
-    switch (random.nextInt(losesSnapshots ? 3 : 5)) {
+    switch (random.nextInt(5)) {
       case 0 -> node.restartFormatted();
       case 1, 2 -> node.restartEmpty();
       default -> node.restartFrom(pickOne(backups.get(node.id)));

@@ -11,7 +11,7 @@ final class TestDisk {
   long snapshotIndex;
   long snapshotTerm;
   private long firstIndex;
-  private LogEnd lostLogEnd;
+  private LostLog lostLog;
   private final List<Entry> entries;
 
   TestDisk(StoredState state) {
@@ -19,33 +19,36 @@ final class TestDisk {
     snapshotIndex = state.snapshotIndex();
     snapshotTerm = state.snapshotTerm();
     firstIndex = state.firstIndex();
-    lostLogEnd = state.lostLogEnd();
+    lostLog = state.lostLog();
     entries = new ArrayList<>(state.entries());
   }
 
   StoredState copyState() {
     return new StoredState(
-        hardState, snapshotIndex, snapshotTerm, firstIndex, List.copyOf(entries), lostLogEnd);
+        hardState, snapshotIndex, snapshotTerm, firstIndex, List.copyOf(entries), lostLog);
   }
 
   /** Returns what a host finds if the snapshot is corrupt, and the log is intact. */
   StoredState copyStateWithoutSnapshot() {
-    LogEnd logEnd = hardState.damaged() ? lostLogEnd : new RaftLog(copyState()).getEnd();
-    return new StoredState(hardState.withDamaged(true), 0, 0, 1, List.of(), logEnd);
+    RaftLog log = new RaftLog(copyState());
+    boolean isContinued = log.getLastIndex() > snapshotIndex;
+    var intactLog = new LostLog(log.getEnd(), isContinued ? List.copyOf(entries) : List.of());
+    return new StoredState(
+        hardState.withDamaged(true), 0, 0, 1, List.of(), hardState.damaged() ? lostLog : intactLog);
   }
 
   void replaceSuffix(long index, List<Entry> suffix) {
     assertThat(index).as("first written index").isBetween(firstIndex, firstIndex + entries.size());
     entries.subList((int) (index - firstIndex), entries.size()).clear();
     entries.addAll(suffix);
-    lostLogEnd = LogEnd.UNKNOWN;
+    lostLog = LostLog.UNKNOWN;
   }
 
   void resetLog(long afterIndex) {
     entries.clear();
     firstIndex = afterIndex + 1;
     if (afterIndex > 0) {
-      lostLogEnd = LogEnd.UNKNOWN;
+      lostLog = LostLog.UNKNOWN;
     }
   }
 }

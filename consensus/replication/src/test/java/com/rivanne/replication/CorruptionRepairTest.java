@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorruptionRepairTest {
   private static final String VALUES_PATH = "shard-0/files/" + ListMachine.FILE_NAME;
@@ -180,9 +179,6 @@ class CorruptionRepairTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its last entries are unusable; see journal/bugs/storage/lost-snapshot-vote.md",
-      withExceptions = AssertionError.class)
   void shouldElectALeaderIfTheReplicaWithTheCorruptSnapshotHasTheLongestLog() {
     cluster.cutPower(2);
     cluster.commitValues(1);
@@ -194,6 +190,20 @@ class CorruptionRepairTest {
 
     cluster.runUntilStable();
     assertThat(cluster.findLeaderIds()).hasSize(1);
+    cluster.assertReplicasConverge();
+  }
+
+  @Test
+  void shouldKeepAValueThatOnlyTheReplicaWithTheCorruptSnapshotHasBesideAnOldDisk() {
+    var backup = cluster.disks[1].captureImage();
+    cluster.cutPower(2);
+    cluster.commitValues(1);
+    stopAllNodes();
+    cluster.disks[0].flipBit(SNAPSHOT_PATH, 20);
+    cluster.disks[1].restoreImage(backup);
+
+    IntStream.range(0, 3).forEach(cluster::startNode);
+
     cluster.assertReplicasConverge();
   }
 

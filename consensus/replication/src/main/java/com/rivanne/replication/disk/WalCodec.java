@@ -6,6 +6,7 @@ import com.rivanne.raft.Entry;
 import com.rivanne.raft.EntryType;
 import com.rivanne.raft.HardState;
 import com.rivanne.raft.LogEnd;
+import com.rivanne.raft.LostLog;
 import com.rivanne.raft.StoredState;
 import com.rivanne.storage.Snapshot;
 import com.rivanne.storage.wal.RecoveredGroup;
@@ -48,16 +49,19 @@ final class WalCodec {
         snapshot == null ? 0 : snapshot.term(),
         entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().index(),
         entries.stream().map(WalCodec::decodeEntry).toList(),
-        isSnapshotLost && !hardState.damaged() ? findLogEnd(group, hardState) : LogEnd.UNKNOWN);
+        isSnapshotLost && !hardState.damaged() ? decodeLostLog(group, hardState) : LostLog.UNKNOWN);
   }
 
   /** The stored term bounds that of a snapshot whose last entry the log does not have. */
-  private static LogEnd findLogEnd(RecoveredGroup group, HardState hardState) {
+  private static LostLog decodeLostLog(RecoveredGroup group, HardState hardState) {
     long snapshotIndex = Math.max(group.getResetIndex(), group.getSnapshotIndex());
-    List<WalEntry> entries = group.getEntries();
-    return entries.isEmpty() || entries.getLast().index() < snapshotIndex
-        ? new LogEnd(snapshotIndex, hardState.term())
-        : new LogEnd(entries.getLast().index(), entries.getLast().term());
+    List<WalEntry> entries =
+        group.getEntries().stream().filter(entry -> entry.index() >= snapshotIndex).toList();
+    LogEnd end =
+        entries.isEmpty()
+            ? new LogEnd(snapshotIndex, hardState.term())
+            : new LogEnd(entries.getLast().index(), entries.getLast().term());
+    return new LostLog(end, entries.stream().map(WalCodec::decodeEntry).toList());
   }
 
   /** Returns whether the log relies on a later snapshot than the one at {@code snapshotIndex}. */
