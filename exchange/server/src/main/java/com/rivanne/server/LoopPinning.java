@@ -25,17 +25,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>All processes of a host together pin at most 82% of its CPUs, and keep their other threads on
  * the rest. Lookup threads may also use their node's pinned CPUs while they starve there, and so
- * may compiler threads on a small machine. On a large one, a matching node's optimizing compiler
- * gets a lower priority than its workers.
+ * may compiler threads on a small machine.
  */
 public final class LoopPinning {
   // A smaller machine has too few CPUs left for the log, the workers and the compiler.
   private static final int MIN_CPU_COUNT = 6;
   // Threads start, and other processes claim CPUs, at any time.
   private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
-  // A tenth of a worker's weight. A shard stops applying while its history's writer is far behind;
-  // see journal/decisions/performance/compiler-backlog.md.
-  private static final int COMPILER_NICE_VALUE = 10;
   // Unlike the affinity, this reflects a container's CPU quota. Read before any confinement.
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
@@ -119,9 +115,6 @@ public final class LoopPinning {
       names.put(threadId, name);
       if ((changed || knownName == null) && !loopThreadIds.contains(threadId)) {
         CpuAffinity.setCpus(threadId, selectCpus(name));
-        if (!logCpus.isEmpty() && name.startsWith("C2 CompilerThre")) {
-          ThreadPriority.setNiceValue(threadId, COMPILER_NICE_VALUE);
-        }
       }
     }
     namesByThreadId = names;
