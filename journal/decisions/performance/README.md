@@ -4,6 +4,7 @@
 - [When a follower applies, and which commits it is told](commit-notices.md)
 - [Measuring the cost of each stage](cost-of-each-stage.md)
 - [The step to a burst: deoptimization and first uses](deoptimization.md)
+- [The step to a burst starved the writers of history](compiler-backlog.md)
 - [CPU time of the load generator and the gateways](edge-cpu.md)
 - [The load generator, the client library and the gateway, step by step](edge-steps.md)
 - [Log entries without copies](entry-allocation.md)
