@@ -143,9 +143,6 @@ class FixShardOutageTest extends FixScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nodes remember only the latest 4,096 closures for a shard that is down",
-      withExceptions = AssertionError.class)
   void shouldFenceEarlierConnectionAfterManyLaterClosures() {
     assertFencedAfterLaterClosures(/* connectionCount= */ 65);
   }
@@ -153,6 +150,19 @@ class FixShardOutageTest extends FixScenario {
   @Test
   void shouldFenceEarlierConnectionAfter4032LaterClosures() {
     assertFencedAfterLaterClosures(/* connectionCount= */ 63);
+  }
+
+  @Test
+  void shouldFenceEarlierConnectionAfter40000LaterClosures() {
+    assertFencedAfterLaterClosures(/* connectionCount= */ 625);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nodes remember only the latest 65,536 closures for a shard that is down",
+      withExceptions = AssertionError.class)
+  void shouldFenceEarlierConnectionAfter65600LaterClosures() {
+    assertFencedAfterLaterClosures(/* connectionCount= */ 1025);
   }
 
   /**

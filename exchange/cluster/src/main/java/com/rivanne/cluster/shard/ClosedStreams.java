@@ -17,7 +17,10 @@ import java.util.TreeSet;
  * Loop-owned.
  */
 public final class ClosedStreams {
-  static final int MAX_CLOSURE_COUNT = 4096;
+  // Holds a failover of one session for each of 40,000 firms.
+  static final int MAX_CLOSURE_COUNT = 65_536;
+  // A Closure, its tree node, and the boxed ID with its hash node and bucket.
+  private static final int HEAP_BYTES_PER_CLOSURE = 136;
 
   // All loops evict in this order, so an evicted closure cannot return and be forwarded again.
   private final NavigableSet<Closure> closures =
@@ -46,6 +49,10 @@ public final class ClosedStreams {
       }
     }
     return new ClosureNotice(added);
+  }
+
+  public long estimateHeapBytes() {
+    return (long) closures.size() * HEAP_BYTES_PER_CLOSURE;
   }
 
   public ClosureNotice createFullNotice() {

@@ -90,6 +90,10 @@ final class ShardService {
     return connectedGatewayCount;
   }
 
+  long estimateClosureBytes() {
+    return closedStreams.estimateHeapBytes();
+  }
+
   void addLeader(ShardLeader leader) {
     leaders.add(leader);
     leader.getPipeline().getClosures().addClosures(closedStreams.createFullNotice());

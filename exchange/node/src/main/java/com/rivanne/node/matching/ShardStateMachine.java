@@ -149,7 +149,10 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   @Override
   public HeapUsage estimateHeapUsage() {
     long leaderBytes = leader == null ? 0 : leader.getPipeline().estimateHeapBytes();
-    return state.estimateHeapUsage().addUsage(HeapUsage.forCache(leaderBytes));
+    // The loop's replicas share its closures, so each reports an equal part.
+    long closureBytes =
+        context.shardService().estimateClosureBytes() / Math.max(1, context.startedShards().size());
+    return state.estimateHeapUsage().addUsage(HeapUsage.forCache(leaderBytes + closureBytes));
   }
 
   @Override
