@@ -49,6 +49,7 @@ final class SimulatedNode {
   private final List<BitFlip> bitFlips = new ArrayList<>();
   // This machine's copy, which may trail the operator's.
   private ClusterConfig cluster;
+  private NodeSettings gatewaySettings = NodeSettings.SMALL;
   private @Nullable SimulatedHost host;
   private @Nullable StatusService status;
   private @Nullable Gateway gateway;
@@ -185,7 +186,7 @@ final class SimulatedNode {
     host.attachDisk(disk);
     host.setFailureHandler(this::onProcessFailure);
     if (config.role() == Role.GATEWAY) {
-      gateway = Node.startGateway(host, () -> cluster, NodeSettings.SMALL);
+      gateway = Node.startGateway(host, () -> cluster, gatewaySettings);
     } else {
       maxClusterVersion = maxVersionSource.getAsInt();
       status = startReplicas(host, disk);
@@ -240,6 +241,11 @@ final class SimulatedNode {
   /** Each later start takes from {@code source} the highest cluster version of its release. */
   void setMaxVersionSource(IntSupplier source) {
     maxVersionSource = source;
+  }
+
+  /** Applies from the gateway's next start. */
+  void setGatewaySettings(NodeSettings settings) {
+    gatewaySettings = settings;
   }
 
   /** Returns the gateway role of the latest process. */

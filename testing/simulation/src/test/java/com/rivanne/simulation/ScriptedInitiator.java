@@ -51,9 +51,15 @@ final class ScriptedInitiator {
 
   /** Connects to {@code gateway}, and sends a Logon with further {@code fields}. */
   List<Message> logOn(SimulatedNode gateway, String... fields) {
+    sendLogon(gateway, fields);
+    return receiveMessages();
+  }
+
+  /** As {@link #logOn}, but does not advance the simulated time. */
+  void sendLogon(SimulatedNode gateway, String... fields) {
     link = new Link(gateway);
     closedByGateway = false;
-    return exchangeMessage(
+    sendMessage(
         "35=A|98=0|108=%d|554=%s|7001=%d|%s"
             .formatted(heartbeatSeconds, SimulatedCluster.TOKEN, firm, String.join("|", fields)));
   }

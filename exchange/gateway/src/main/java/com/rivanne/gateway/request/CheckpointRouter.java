@@ -13,22 +13,27 @@ import com.rivanne.protocol.wire.SwapCheckpoint;
 import com.rivanne.transport.Connection;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.RateLimiter;
-import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards checkpoint swaps to the group that stores their {@link CheckpointCopy}. Swaps beyond a
  * credential's window or byte rate for that group wait here. It never retries, because the client
- * repeats an unanswered swap. Loop-owned.
+ * repeats an unanswered swap. A session's equal swaps wait as one, which an answer to any of them
+ * removes, so repeats cannot lengthen the wait that causes them. Loop-owned.
  */
 public final class CheckpointRouter {
   // A swap is a log entry of its own.
   private static final int WORK_UNITS_PER_SWAP = 20;
+  private static final int WORK_UNITS_PER_MERGED_SWAP = 1;
   private static final int OVERHEAD_BYTES_PER_SWAP = 512;
   private static final int MAX_FORWARDED_SWAPS_PER_CREDENTIAL = 32;
   private static final int MAX_WAITING_BYTES = 64 << 20;
@@ -53,11 +58,37 @@ public final class CheckpointRouter {
 
   private record QueueKey(CredentialUsage usage, CheckpointCopy copy) {}
 
-  private record WaitingSwap(int sessionId, SwapCheckpoint swap, long arrivalTick) {
+  private record SessionSwap(int sessionId, SwapCheckpoint swap)
+      implements Comparable<SessionSwap> {
+    private static final Comparator<SessionSwap> ORDER =
+        Comparator.comparingInt(SessionSwap::sessionId)
+            .thenComparing(entry -> entry.swap.name())
+            .thenComparingLong(entry -> entry.swap.expectedVersion())
+            .thenComparing(entry -> entry.swap.value(), Arrays::compare);
+
     int getByteCount() {
       return OVERHEAD_BYTES_PER_SWAP + swap.value().length;
     }
+
+    // Bounds the time of a lookup among swaps whose hash codes a client has made equal.
+    @Override
+    public int compareTo(SessionSwap other) {
+      return ORDER.compare(this, other);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof SessionSwap entry && compareTo(entry) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(
+          sessionId, swap.name(), swap.expectedVersion(), Arrays.hashCode(swap.value()));
+    }
   }
+
+  private record ForwardedSwap(SessionSwap swap, long sendTick) {}
 
   public CheckpointRouter(LoopContext context, List<LeaderTracker> leaders) {
     loop = context.loop();
@@ -66,16 +97,20 @@ public final class CheckpointRouter {
   }
 
   public void forwardSwap(Session session, String credentialName, SwapCheckpoint swap) {
-    session.chargeWork(WORK_UNITS_PER_SWAP);
     int sessionId = idsBySession.computeIfAbsent(session, _ -> ++lastSessionId);
     sessionsById.put(sessionId, session);
-    var waiting = new WaitingSwap(sessionId, swap, tick);
+    SwapQueue queue =
+        queues.computeIfAbsent(
+            new QueueKey(session.getUsage(), CheckpointCopy.forName(swap.name())),
+            key -> new SwapQueue(key, key.copy().selectShard(credentialName, leaders.size())));
+    var waiting = new SessionSwap(sessionId, swap);
+    if (queue.arrivalTicksByWaitingSwap.replace(waiting, tick) != null) {
+      session.chargeWork(WORK_UNITS_PER_MERGED_SWAP);
+      return;
+    }
+    session.chargeWork(WORK_UNITS_PER_SWAP);
     if (waitingBytes.tryAcquire(session.getUsage(), waiting.getByteCount())) {
-      SwapQueue queue =
-          queues.computeIfAbsent(
-              new QueueKey(session.getUsage(), CheckpointCopy.forName(swap.name())),
-              key -> new SwapQueue(key, key.copy().selectShard(credentialName, leaders.size())));
-      queue.waitingSwaps.addLast(waiting);
+      queue.arrivalTicksByWaitingSwap.put(waiting, tick);
       queue.forwardSwaps();
     }
   }
@@ -90,7 +125,10 @@ public final class CheckpointRouter {
         queues.get(
             new QueueKey(session.getUsage(), CheckpointCopy.forName(response.checkpoint().name())));
     if (queue != null) {
-      queue.sendTicksBySwapId.remove(response.swapId());
+      ForwardedSwap answered = queue.forwardedSwapsById.remove(response.swapId());
+      if (answered != null) {
+        queue.removeWaitingSwap(answered.swap());
+      }
       queue.byteLimiter.acquireUnits(response.checkpoint().value().length, loop.getTimeNs());
       queue.forwardSwaps();
     }
@@ -100,7 +138,10 @@ public final class CheckpointRouter {
     tick++;
     ledger.onTick();
     for (SwapQueue queue : queues.values()) {
-      queue.sendTicksBySwapId.values().removeIf(sendTick -> tick - sendTick > WINDOW_TIMEOUT_TICKS);
+      queue
+          .forwardedSwapsById
+          .values()
+          .removeIf(swap -> tick - swap.sendTick() > WINDOW_TIMEOUT_TICKS);
       queue.forwardSwaps();
     }
     queues.values().removeIf(SwapQueue::isIdle);
@@ -115,8 +156,9 @@ public final class CheckpointRouter {
     private final CredentialUsage usage;
     private final int shard;
     private final boolean isLedger;
-    private final ArrayDeque<WaitingSwap> waitingSwaps = new ArrayDeque<>();
-    private final Map<Long, Long> sendTicksBySwapId = new HashMap<>();
+    // In the order of first arrival, with the tick of the latest repeat.
+    private final SequencedMap<SessionSwap, Long> arrivalTicksByWaitingSwap = new LinkedHashMap<>();
+    private final Map<Long, ForwardedSwap> forwardedSwapsById = new HashMap<>();
     private final RateLimiter byteLimiter;
 
     SwapQueue(QueueKey key, int shard) {
@@ -129,24 +171,30 @@ public final class CheckpointRouter {
     }
 
     boolean isIdle() {
-      return waitingSwaps.isEmpty()
-          && sendTicksBySwapId.isEmpty()
+      return arrivalTicksByWaitingSwap.isEmpty()
+          && forwardedSwapsById.isEmpty()
           && byteLimiter.getDelayNs(loop.getTimeNs() - BURST_NS) == 0;
     }
 
     void forwardSwaps() {
       Consumer<CheckpointRequest> sender = usage.isRevoked() ? null : findSender();
-      while (!waitingSwaps.isEmpty()) {
-        WaitingSwap waiting = waitingSwaps.getFirst();
-        if (sender != null && tick - waiting.arrivalTick() <= WAIT_TIMEOUT_TICKS) {
-          if (sendTicksBySwapId.size() >= MAX_FORWARDED_SWAPS_PER_CREDENTIAL
+      while (!arrivalTicksByWaitingSwap.isEmpty()) {
+        Map.Entry<SessionSwap, Long> waiting = arrivalTicksByWaitingSwap.firstEntry();
+        if (sender != null && tick - waiting.getValue() <= WAIT_TIMEOUT_TICKS) {
+          if (forwardedSwapsById.size() >= MAX_FORWARDED_SWAPS_PER_CREDENTIAL
               || byteLimiter.getDelayNs(loop.getTimeNs()) > 0
               || (isLedger && !ledger.tryConnect())) {
             return;
           }
-          sendSwap(sender, waiting);
+          sendSwap(sender, waiting.getKey());
         }
-        waitingBytes.addAmount(usage, -waitingSwaps.removeFirst().getByteCount());
+        removeWaitingSwap(waiting.getKey());
+      }
+    }
+
+    void removeWaitingSwap(SessionSwap swap) {
+      if (arrivalTicksByWaitingSwap.remove(swap) != null) {
+        waitingBytes.addAmount(usage, -swap.getByteCount());
       }
     }
 
@@ -158,10 +206,10 @@ public final class CheckpointRouter {
       return connection == null ? null : request -> request.send(connection);
     }
 
-    private void sendSwap(Consumer<CheckpointRequest> sender, WaitingSwap waiting) {
+    private void sendSwap(Consumer<CheckpointRequest> sender, SessionSwap waiting) {
       long swapId =
           ((long) waiting.sessionId() << Integer.SIZE) | Integer.toUnsignedLong(++lastSwapNumber);
-      sendTicksBySwapId.put(swapId, tick);
+      forwardedSwapsById.put(swapId, new ForwardedSwap(waiting, tick));
       byteLimiter.acquireUnits(waiting.getByteCount(), loop.getTimeNs());
       sender.accept(
           new CheckpointRequest(shard, swapId, usage.getCheckpointOwner(), waiting.swap()));
