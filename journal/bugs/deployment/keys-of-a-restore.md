@@ -9,3 +9,5 @@
 - **Cost.** `up` and other operator commands no longer run in a node host's restored directory, as they never did in a bundle.
 - **Not changed.** The backup itself has all keys unencrypted, and each machine reads it during the restore. A passphrase would be a new interface.
 - **Found later** by an independent test on separate machines (a model): a restored directory lacked the `node.env` that the systemd unit requires. `restore` of one node now writes it.
+- **A bug of this fix,** found by another independent test (a model): only the first ledger node told a directory its restore ID, so without that node the operator's new directory was locked out. Any node of the
+  restore now answers a request that admits no node. The same test ends with that case.

@@ -19,6 +19,7 @@ import com.rivanne.transport.WorkerKind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -55,32 +56,57 @@ public final class RestoreJoinService {
     coordinator = RestoreRecord.getCoordinator(resolver.getConfig());
   }
 
-  /**
-   * Answers requests on the coordinator. Another node sends them until its directory has joined.
-   */
+  /** Answers requests, and sends its own until this node's directory has joined. */
   void startService(Host host, NodeConfig node, OperatorSession session) {
-    if (node.equals(coordinator)) {
-      EventLoop loop = host.getEventLoops().getFirst();
-      Executor worker = host.createWorker("restore-join", WorkerKind.FOREGROUND);
-      host.listen(
-          0,
-          ServiceId.RESTORE_JOIN,
-          _ ->
-              new WorkerConnection(
-                  loop, worker, (request, response) -> answerRequest(request).writeTo(response)));
-    } else if (RestoreRecord.isProvisional(resolver.getRestoreId())) {
+    EventLoop loop = host.getEventLoops().getFirst();
+    Executor worker = host.createWorker("restore-join", WorkerKind.FOREGROUND);
+    host.listen(
+        0,
+        ServiceId.RESTORE_JOIN,
+        _ ->
+            new WorkerConnection(
+                loop, worker, (request, response) -> answerRequest(request).writeTo(response)));
+    if (!node.equals(coordinator) && RestoreRecord.isProvisional(resolver.getRestoreId())) {
       Thread.ofPlatform().daemon().name("restore-join").start(() -> joinRestore(session));
     }
   }
 
-  /** Joins once if the directory has no matching or ledger node that would do so. Blocks. */
+  /**
+   * Joins once if the directory has no matching or ledger node that would do so. That admits no
+   * node, so any node of the restore may answer. Blocks.
+   */
   public void joinAsOperator(OperatorSession session) throws IOException {
     if (RestoreRecord.isProvisional(resolver.getRestoreId())
         && RestoreRecord.readFile(directory)
             .filter(record -> record.nodeNames().isEmpty())
             .isPresent()) {
-      logError(requestAdmission(session), "");
+      String error = requestAdmission(session);
+      if (!error.isEmpty() && !joinThroughAnyNode(session)) {
+        logError(error, "");
+      }
       resolver.reloadIfEdited();
+    }
+  }
+
+  private boolean joinThroughAnyNode(OperatorSession session) throws IOException {
+    RestoreRecord record = RestoreRecord.readFile(directory).orElseThrow();
+    List<CompletableFuture<Response>> responses =
+        resolver.getConfig().nodes().stream()
+            .map(node -> sendRequest(session, node, record))
+            .map(response -> response.exceptionally(_ -> new Response(0, "no answer")))
+            .toList();
+    for (CompletableFuture<Response> response : responses) {
+      if (response.join().error().isEmpty()) {
+        storeRestoreId(record, response.join());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void storeRestoreId(RestoreRecord record, Response response) throws IOException {
+    try (var _ = directory.lockFiles()) {
+      record.withRestoreId(response.restoreId()).writeFile(directory);
     }
   }
 
@@ -97,14 +123,18 @@ public final class RestoreJoinService {
       List<String> nodeNames =
           ListCodec.readList(request, reader -> ClusterDirectory.checkName(reader.readString()));
       RestoreRecord record = RestoreRecord.readFile(directory).orElse(null);
-      if (record == null || !record.members().containsKey(coordinator.name())) {
+      if (record == null
+          || RestoreRecord.isProvisional(record.restoreId())
+          || (!nodeNames.isEmpty() && !record.members().containsKey(coordinator.name()))) {
         return new Response(0, "it was not restored; restore all machines from one backup");
       }
       if (record.backupId() != backupId) {
         return new Response(
             0, "it was restored from another backup; restore all machines from one backup");
       }
-      record.withMembers(nodeNames, directoryId).writeFile(directory);
+      if (!nodeNames.isEmpty()) {
+        record.withMembers(nodeNames, directoryId).writeFile(directory);
+      }
       return new Response(record.restoreId(), "");
     } catch (IOException | InputException | MalformedDataException | StorageException exception) {
       return new Response(0, String.valueOf(exception.getMessage()));
@@ -131,27 +161,27 @@ public final class RestoreJoinService {
       if (!RestoreRecord.isProvisional(record.restoreId())) {
         return "";
       }
-      Response response =
-          session
-              .sendRequest(
-                  new Endpoint.Service(coordinator.id(), 0, ServiceId.RESTORE_JOIN),
-                  request -> {
-                    request.writeLong(record.backupId());
-                    request.writeLong(-record.restoreId());
-                    ListCodec.writeList(
-                        request, record.nodeNames(), (name, writer) -> writer.writeString(name));
-                  },
-                  Response::readFrom,
-                  REQUEST_TIMEOUT)
-              .join();
+      Response response = sendRequest(session, coordinator, record).join();
       if (response.error().isEmpty()) {
-        try (var _ = directory.lockFiles()) {
-          record.withRestoreId(response.restoreId()).writeFile(directory);
-        }
+        storeRestoreId(record, response);
       }
       return response.error();
     } catch (IOException | InputException | CompletionException | StorageException exception) {
       return String.valueOf(exception.getMessage());
     }
+  }
+
+  private static CompletableFuture<Response> sendRequest(
+      OperatorSession session, NodeConfig node, RestoreRecord record) {
+    return session.sendRequest(
+        new Endpoint.Service(node.id(), 0, ServiceId.RESTORE_JOIN),
+        request -> {
+          request.writeLong(record.backupId());
+          request.writeLong(-record.restoreId());
+          ListCodec.writeList(
+              request, record.nodeNames(), (name, writer) -> writer.writeString(name));
+        },
+        Response::readFrom,
+        REQUEST_TIMEOUT);
   }
 }

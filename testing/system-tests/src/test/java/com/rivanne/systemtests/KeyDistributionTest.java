@@ -85,6 +85,13 @@ class KeyDistributionTest extends UpFixture {
         .runInProcess("backup", directory.resolve("next"), "--timeout", timeoutSeconds)
         .assertSuccess();
     assertThat(operator.readFills()).hasSize(1);
+
+    commands.runInProcess("down ledger-1").assertSuccess();
+    var laterOperator = new Commands(directory.resolve("later-operator"));
+    laterOperator.runInProcess("restore", backup, "operator").assertSuccess();
+    Polling.waitUntil(
+        "a new operator's directory reaches the nodes without the first ledger node",
+        () -> laterOperator.runInProcess("fills").exitCode() == 0);
   }
 
   private Path takeBackupWithRemoteGateway() throws IOException {
