@@ -30,3 +30,4 @@
 - [A client accepted any node's certificate as a gateway's](gateway-certificates.md)
 - [A name counted as local only by its first address](later-local-address.md)
 - [192 idle matching nodes saturated 32 CPUs](idle-nodes-saturated-cpus.md)
+- [A lower `-Xmx` conflicted with the initial heap of `up`](initial-heap-above-the-maximum.md)

@@ -6,6 +6,7 @@ import com.rivanne.configuration.Deployment;
 import com.rivanne.configuration.DurableFiles;
 import com.rivanne.configuration.PidFile;
 import com.rivanne.console.CommandException;
+import com.rivanne.deployment.planning.HeapOptions;
 import com.rivanne.deployment.planning.Machine;
 import com.rivanne.server.StartupConfinement;
 import com.rivanne.storage.local.FileCreation;
@@ -93,8 +94,11 @@ public final class NodeProcesses {
     command.addAll(extraJvmOptions);
     Path nodeDirectory = DurableFiles.createDirectories(directory.getNodeDirectory(node.name()));
     command.add("-XX:ErrorFile=" + nodeDirectory.resolve("jvm-crash.log"));
-    new Scanner(System.getenv().getOrDefault("RIVANNE_NODE_JAVA_OPTIONS", ""))
-        .forEachRemaining(command::add);
+    List<String> userOptions =
+        new Scanner(System.getenv().getOrDefault("RIVANNE_NODE_JAVA_OPTIONS", ""))
+            .tokens()
+            .toList();
+    command.addAll(HeapOptions.fitUserOptions(command, userOptions));
     command.addAll(List.of(MAIN_CLASS_NAME, "node", node.name(), "--cluster=" + directory.root()));
     command.addAll(nodeOptions);
 
