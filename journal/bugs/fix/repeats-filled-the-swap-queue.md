@@ -27,6 +27,19 @@ A merged repeat costs 1 work unit instead of 20, or the repeats of 500 sessions 
 | 1,000 | 2 ms | 1,000, 0.6 s | 1,000, 0.9 s | 1,000, 0.9 s |
 | 1,000 | 12 ms | 640, 8.1 s | 160, 8.1 s | 1,000, 4.9 s |
 
+On real processes, with the symptom's settings, on 5 CPUs of a machine that other work saturated, so the times are noisy:
+
+| Build | Load average | Refusals | Median and slowest Logon |
+|---|---|---|---|
+| 0.4.0 | 202 | 56; 86 sessions got in within 45 s | |
+| Before 823f51142 | 229 | 0 | 6.7 s, 9.5 s |
+| Before the fix | 214 | 400; no session got in within 45 s | |
+| After it | 246 | 0 | 5.5 s, 6.2 s |
+| 0.4.0, three runs | 51 to 63 | 0 | 3.1 s, 4.5 s; 3.7 s, 4.8 s; 4.3 s, 8.2 s |
+| After the fix, beside those runs | 51 to 62 | 0 | 5.9 s, 7.0 s; 5.3 s, 5.6 s; 4.4 s, 5.8 s |
+
+In the first of the last three runs, 7 connections also closed without an answer and were repeated. A build before 823f51142 did that 5 times in one run. The cause is unknown.
+
 **Wrong guess.** The first simulation accepted 2 Logons of 100 with and without the fix. Its gateways had the simulator's small limits, so the test now starts them with the default ones.
 
 **Test.** `FixLogonStormTest`.
