@@ -28,8 +28,8 @@ So its stored cancels now execute, and a new session starts from now, both as if
 to a session that has had the same 500 orders. The first expects a reset. The second, an engine that has lost writes, expects the refusal, and loses a fill without it. A reset with a wrong token counts as such a lost one:
 otherwise anyone could make another firm's session accept a stale Logon.
 
-**The lockout now ends without that knowledge.** Both engines got in anyway once their attempts had used enough numbers, which can take all day behind a local TLS proxy that accepts the first Logon while the venue is down.
-A gateway now accepts a Logon that is too low 10 s after its first refusal, if the stored session has not changed; a connected session is saved every 5 s. It then does what is right for both engines: its own numbers continue,
+**An attempt to end the lockout without that knowledge, `3ebf0526`, was undone.** Both engines got in anyway once their attempts had used enough numbers, which can take all day behind a local TLS proxy that accepts the first Logon while the venue is down.
+With it, a gateway accepted a Logon that is too low 10 s after its first refusal, if the stored session has not changed; a connected session is saved every 5 s. That seemed right for both engines: its own numbers continue,
 it asks for all requests and executes none, and any ResendRequest replays the retained reports with `PossResend`. Tag `789=1` proves the reset, and needs neither the wait nor the replay.
 
 | Other option | Why not |
@@ -39,6 +39,5 @@ it asks for all requests and executes none, and any ResendRequest replays the re
 | Answer with `MsgSeqNum` 1, which only an engine that has reset accepts | An engine that has counted a refusal expects 2, like one that has lost all but its first message |
 | Replay from the requested number | QuickFIX for C++ counts each refusal, and so asks for too little. An engine that has reset would ask for an archived day, and be locked out again. |
 
-**Tests.** `FixReconnectTest.shouldEndLockoutAfterUnknownReset`, `shouldEndLockoutOfStaleEngineWithItsFillAndWithoutItsCancel` and `shouldKeepRefusingLogonThatIsTooLowForConnectedSession`.
-
-**Cost.** The replay includes earlier days that are not archived, so an application must know their `ExecID`s. A forward step of the gateway's clock shortens the wait.
+**Why it was undone.** An independent test with two stock engines (a model) let a stale standby in during the primary's outage of 20 s. That erased the session's refusals, so the returning primary's resent mass cancel,
+which had been answered `unavailable`, cancelled a later order. A wrong answer is worse than a lockout that a reset ends. The attempt had also narrowed the promise that contradictory numbers take no session over.

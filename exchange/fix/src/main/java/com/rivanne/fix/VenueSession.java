@@ -1,5 +1,6 @@
 package com.rivanne.fix;
 
+import com.rivanne.fix.session.UnansweredRequests;
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
@@ -17,8 +18,6 @@ import com.rivanne.fix.session.SessionOptions;
 import com.rivanne.fix.session.SessionState;
 import com.rivanne.fix.session.StateStore;
 import com.rivanne.fix.session.StreamFence;
-import com.rivanne.fix.session.UnansweredRequests;
-import com.rivanne.fix.venue.LostResets;
 import com.rivanne.fix.venue.SharedLimits;
 import com.rivanne.fix.venue.Venue;
 import com.rivanne.protocol.ExecutionReport;
@@ -223,7 +222,13 @@ final class VenueSession implements StateStore.Listener {
         getLimits()
             .getLostResets()
             .hasResetAfter(token, options.name(), store.getPreviousLogonTimeMs());
-    loadedState = applyLogonSequence(state, historyChanged || followsRefusedReset);
+    // The initiator has reset its numbers with a Logon that is not stored, or no longer.
+    boolean followsLostReset =
+        !options.resetsSequences()
+            && options.logonSequence() < state.nextInboundSequence()
+            && (historyChanged || followsRefusedReset);
+    loadedState =
+        options.resetsSequences() || followsLostReset ? state.withSequencesReset() : state;
     if (!options.resetsSequences() && historyChanged) {
       // The abandoned history may have used MsgSeqNums beyond the restored one.
       int raisedSequence =
@@ -261,6 +266,7 @@ final class VenueSession implements StateStore.Listener {
         options = options.withReportStart(SessionOptions.ReportStart.OLDEST);
       }
     }
+    unanswered.applyLogon(options.resetsSequences() || followsLostReset, requests.getLogon().tradingDay());
     if (options.reportStart() == SessionOptions.ReportStart.NOW) {
       // An accepted one would count as confirmed, although no report answers it.
       unanswered.clearRequests();
@@ -300,27 +306,6 @@ final class VenueSession implements StateStore.Listener {
   @Override
   public void onStoreFailure(String cause) {
     listener.onFailure(cause);
-  }
-
-  /**
-   * Returns the state that this Logon continues.
-   *
-   * @param mayFollowReset whether a MsgSeqNum that is too low is due to a reset that is not stored,
-   *     or no longer
-   */
-  private SessionState applyLogonSequence(SessionState state, boolean mayFollowReset) {
-    boolean isTooLow = options.logonSequence() < state.nextInboundSequence();
-    unanswered.applyLogon(options.resetsSequences() || isTooLow, requests.getLogon().tradingDay());
-    if (options.resetsSequences()
-        || (isTooLow && (mayFollowReset || options.nextExpectedSequence() == 1))) {
-      return state.withSequencesReset();
-    }
-    LostResets lostResets = getLimits().getLostResets();
-    return isTooLow
-            && lostResets.checkLockout(
-                token, options.name(), store.describeLoadedVersion(), getLoop().getWallTimeUs())
-        ? state.withUnknownInboundSequence(options.logonSequence())
-        : state;
   }
 
   private void reportFailure(SessionError error) {

@@ -7,11 +7,7 @@ import com.rivanne.cluster.day.DayCommand;
 import com.rivanne.fix.venue.SharedLimits;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stock engine gets back into its session by itself, and its stored cancels execute. */
@@ -117,95 +113,8 @@ class FixReconnectTest extends FixScenario {
     assertThat(buyer.session.isLoggedOn()).as("Logouts: %s", buyer.logoutTexts).isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
-  void shouldEndLockoutAfterUnknownReset(boolean hadWrongToken, boolean archives) throws Exception {
-    assertAnswers(buyer, "35=D|11=archived|59=3" + TERMS, "150=0", "150=4");
-    closeFirstDay(archives);
-    resetAfterOrders();
-    buyer.received.clear();
-    submitSell("s", "10", 4);
-    retryAtOneGateway(buyer);
-    if (hadWrongToken) {
-      buyer.logonFields.put(554, "wrong");
-      waitUntil(() -> buyer.logoutTexts.size() == 2);
-      buyer.logonFields.put(554, SimulatedCluster.TOKEN);
-    } else {
-      buyer.session.setNextSenderMsgSeqNum(2);
-    }
-    buyer.sendMessage("35=D|11=stored" + TERMS);
-
-    runFor(15);
-
-    assertThat(buyer.session.isLoggedOn()).as("Logouts: %s", buyer.logoutTexts).isTrue();
-    assertThat(buyer.getGapFilledCount()).as("numbers used by attempts").isLessThan(ORDER_COUNT);
-    assertThat(buyer.received)
-        .map(message -> selectFields(message, "11=|379=|150=|97="))
-        .containsOnlyOnce(
-            "11=a0|379=|150=F|97=Y",
-            archives ? "11=|379=stored|150=|97=Y" : "11=stored|379=|150=8|97=Y")
-        .allMatch(fields -> fields.endsWith("97=Y"));
-    assertAnswers(buyer, "35=F|11=c|41=a0|55=SIM0|54=1", "150=4");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shouldEndLockoutOfStaleEngineWithItsFillAndWithoutItsCancel(boolean countsRefusals)
-      throws Exception {
-    assertAnswers(buyer, "35=q|11=m|530=1|55=SIM0", "35=r");
-    assertAnswers(buyer, "35=D|11=a" + TERMS, "150=0");
-    int senderSequence = buyer.session.getExpectedSenderNum();
-    int targetSequence = buyer.session.getExpectedTargetNum();
-    submitSell("s", "10", 4);
-    runFor(3);
-    for (int index = 0; index < ORDER_COUNT; index++) {
-      buyer.sendMessage("35=0");
-    }
-    runFor(1);
-    disconnectBuyer();
-    buyer.received.clear();
-    buyer.session.setNextSenderMsgSeqNum(senderSequence);
-    buyer.session.setNextTargetMsgSeqNum(targetSequence + (countsRefusals ? 5 : 0));
-
-    retryAtOneGateway(buyer);
-    runFor(15);
-
-    assertThat(buyer.getGapFilledCount()).as("numbers used by attempts").isLessThan(ORDER_COUNT);
-    assertThat(buyer.received)
-        .map(message -> selectFields(message, "35=|150=|97="))
-        .containsExactlyInAnyOrder("35=8|150=0|97=Y", "35=8|150=F|97=Y", "35=j|150=|97=Y");
-  }
-
   @Test
-  void shouldKeepRefusingLogonThatIsTooLowForConnectedSession() throws Exception {
-    for (int index = 0; index < 4 * ORDER_COUNT; index++) {
-      buyer.sendMessage("35=0");
-    }
-    runFor(6);
-    var stale = createInitiator("BUYER", "RIVANNE", Map.of(7001, "1"));
-    stale.session.setNextSenderMsgSeqNum(2);
-
-    retryAtOneGateway(stale);
-    runFor(30);
-
-    assertThat(stale.logonSequences).isEmpty();
-    assertThat(buyer.logoutTexts).isEmpty();
-  }
-
-  @Test
-  void shouldAcceptLogonThatExpectsSequence1AfterResetThatReachedNoGateway() throws Exception {
-    resetAfterOrders();
-    buyer.session.setNextSenderMsgSeqNum(2);
-    buyer.logonFields.put(789, "1");
-
-    expectMessages(buyer, () -> buyer.setConnecting(true));
-
-    assertThat(buyer.logoutTexts).isEmpty();
-    assertAnswers(buyer, "35=F|11=c|41=a0|55=SIM0|54=1", "150=4");
-  }
-
-  @Test
-  @ExpectedToFail("Such a Logon is refused for 10 s; see journal/bugs/fix/refused-reset.md")
+  @ExpectedToFail("No gateway has seen the reset; see journal/bugs/fix/refused-reset.md")
   void shouldAcceptLogonAfterResetThatReachedNoGateway() throws Exception {
     resetAfterOrders();
     buyer.limits = new SharedLimits(4 << 20);
@@ -253,12 +162,6 @@ class FixReconnectTest extends FixScenario {
     runFor(1);
 
     expectMessages(buyer, () -> buyer.dropConnection(true), "11=c|150=4");
-  }
-
-  private void retryAtOneGateway(SimulatedInitiator engine) {
-    engine.limits = new SharedLimits(4 << 20);
-    engine.gateways = List.of(cluster.getNodes(Role.GATEWAY).getFirst());
-    engine.setConnecting(true);
   }
 
   private void resetAfterOrders() {

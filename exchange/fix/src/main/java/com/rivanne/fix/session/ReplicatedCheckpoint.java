@@ -81,11 +81,6 @@ final class ReplicatedCheckpoint {
     return phase == Phase.IDLE;
   }
 
-  /** Returns a text that identifies the write whose payload was read. */
-  String describeLoadedVersion() {
-    return loadedRecord.ballot() + "." + loadedRecord.writeNumber();
-  }
-
   /** A venue with one shard has only the home copy, because it cannot trade without that shard. */
   void readPayload(int shardCount) {
     for (CheckpointCopy location : CheckpointCopy.values()) {

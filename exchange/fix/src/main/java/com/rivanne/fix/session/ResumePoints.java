@@ -94,19 +94,6 @@ public final class ResumePoints {
         points.stream().filter(point -> point.messageSequence() <= messageSequence).toList());
   }
 
-  /**
-   * Returns the latest position, but every MsgSeqNum before {@code endSequence} resumes at the
-   * oldest report that is not archived, unless these numbers have had no confirmed report.
-   */
-  ResumePoints extendToOldestReport(int endSequence) {
-    if (getMessageSequence() == 0) {
-      return this;
-    }
-    long[] oldestSequences = new long[getReportSequences().length];
-    Arrays.fill(oldestSequences, Subscribe.FROM_OLDEST);
-    return of(oldestSequences).withPoint(endSequence, getReportSequences());
-  }
-
   boolean hasInteriorPoint() {
     return points.size() > 2;
   }

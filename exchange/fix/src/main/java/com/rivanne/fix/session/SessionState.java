@@ -223,32 +223,6 @@ public record SessionState(
         allConfirmed ? List.of() : null);
   }
 
-  /**
-   * Returns the state for an initiator that has either reset its numbers or lost its last writes.
-   * Every request before {@code logonSequence} is requested again, and may have been answered on
-   * any day. The outbound numbers continue, and a ResendRequest for any earlier one replays the
-   * reports.
-   */
-  public SessionState withUnknownInboundSequence(int logonSequence) {
-    return new SessionState(
-        1,
-        1,
-        1,
-        nextOutboundSequence,
-        highestFillEpoch,
-        historyId,
-        firm,
-        List.of(),
-        new Refusals(logonSequence - 1, Refusals.NO_MARKER),
-        confirmedRequests,
-        failedReplaces,
-        // The initiator may have counted its refused Logons in place of reports. The answer to this
-        // one has that MsgSeqNum.
-        resumePoints.extendToOldestReport(
-            nextOutboundSequence + Math.min(logonSequence - 1, RESERVED_SEQUENCES)),
-        null);
-  }
-
   public SessionState withNextOutboundSequence(int sequence) {
     return withSequences(sequence, refusals);
   }

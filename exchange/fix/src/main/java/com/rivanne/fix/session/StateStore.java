@@ -73,11 +73,6 @@ public final class StateStore {
     return previousLogonTimeMs;
   }
 
-  /** Returns a text that identifies the save of the loaded state. */
-  public String describeLoadedVersion() {
-    return checkpoint.describeLoadedVersion();
-  }
-
   public boolean isIdle() {
     return checkpoint.isIdle();
   }
@@ -97,8 +92,7 @@ public final class StateStore {
     fence.writeTo(payload);
     ByteWriter encodedState = new ByteWriter();
     state.writeTo(encodedState);
-    unanswered.writeTo(
-        payload, CopyRecord.MAX_PAYLOAD_BYTES - payload.getLength() - encodedState.getLength());
+    unanswered.writeTo(payload, CopyRecord.MAX_PAYLOAD_BYTES - payload.getLength() - encodedState.getLength());
     payload.writeBytes(encodedState);
     SessionState shorterState =
         payload.getLength() > CopyRecord.MAX_PAYLOAD_BYTES ? state.shrinkState() : null;
