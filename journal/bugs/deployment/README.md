@@ -31,3 +31,4 @@
 - [A name counted as local only by its first address](later-local-address.md)
 - [192 idle matching nodes saturated 32 CPUs](idle-nodes-saturated-cpus.md)
 - [A lower `-Xmx` conflicted with the initial heap of `up`](initial-heap-above-the-maximum.md)
+- [Two wrong clocks of 20 gave a false time](clocks-before-the-first-relay.md)

@@ -47,7 +47,7 @@
 
 **Cost.**
 
-- A relayed sample is up to 1 s old instead of 0.5 s. Until its first relay, about a second after its start, a matching node of a large cluster knows only the clocks of the ledger nodes and of its shards' replicas.
+- A relayed sample is up to 1 s old instead of 0.5 s. Until its first relay, about a second after its start, a matching node of a large cluster knows only the clocks of the ledger nodes and of its shards' replicas. That [was a bug](clocks-before-the-first-relay.md).
 - A ledger node samples clocks from its start, also without a schedule.
 - An oversubscribed node scrubs at a sixteenth of the rate, checks its heap every 200 ms instead of 50, and compares its delays with its peers' every 500 ms.
   It learns of a missed topology change after up to 5 s instead of 1 s, and writes its event log every 250 ms.

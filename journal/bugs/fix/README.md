@@ -77,3 +77,4 @@
 - [A delayed and refused Logon cancelled the session's orders at once](refused-logon-ended-grace-period.md)
 - [After a gateway's crash, the fence of many FIX sessions had their orders refused](closures-filled-the-query-window.md)
 - [Simultaneous FIX Logons of one credential were refused, again and again](repeats-filled-the-swap-queue.md)
+- [A reset that changed the firm rejected an executed order](stored-requests-of-another-firm.md)

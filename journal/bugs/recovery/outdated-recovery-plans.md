@@ -9,3 +9,5 @@
 - **Not chosen.** A forced leader that never steps down would need a second kind of leadership in Raft and its models.
 - **Test.** `ForcedLeaderPartitionTest` cuts the survivor off at eight moments, for a shard and for the ledger. Without the check, 10 of its 16 cases fail.
 - **Cost.** One round of status requests a second while a step waits. A download that exceeds `--timeout` still ends the command, which can be repeated.
+- **A bug of this fix,** found by another independent test (a model): an empty second plan counted as success, but a plan also omits a group of which too few replicas answer. The command now ends only once every group of any
+  plan has a leader, and the ledger's rebuild is complete. `shouldNotSucceedWhileAPlannedShardHasNoLeader` failed before that.

@@ -1,6 +1,5 @@
 package com.rivanne.fix;
 
-import com.rivanne.fix.session.UnansweredRequests;
 import com.rivanne.client.ClientSession;
 import com.rivanne.fix.market.MarketRequests;
 import com.rivanne.fix.market.MarketWatches;
@@ -32,6 +31,7 @@ import com.rivanne.fix.session.SessionOptions;
 import com.rivanne.fix.session.SessionState;
 import com.rivanne.fix.session.StateStore;
 import com.rivanne.fix.session.StreamFence;
+import com.rivanne.fix.session.UnansweredRequests;
 import com.rivanne.fix.venue.FixCounters;
 import com.rivanne.transport.EventLoop;
 import java.util.List;
@@ -115,7 +115,8 @@ final class ActiveSession implements FixEngine.Listener {
         new RecentMessages(
             initialState.withNextOutboundSequence(options.chooseOutboundSequence(initialState)));
     engine = new FixEngine(logon, messages, this, loop::getTimeNs);
-    delivery = new DeliveryTracker(loop, engine, messages, relay, initialState, unanswered, this::onProbe);
+    delivery =
+        new DeliveryTracker(loop, engine, messages, relay, initialState, unanswered, this::onProbe);
     confirmations = new ConfirmationTracker(loop, relay, delivery, venue.getConfirmedRequests());
     refusals = new RefusalTracker(loop, initialState, options, engine, messages, delivery);
     orderEntry =
@@ -357,7 +358,13 @@ final class ActiveSession implements FixEngine.Listener {
     if (message != null) {
       try {
         handleRequest(
-            new FixRequest(message, stored.sequence(), /* resent= */ true, stored.tradingDay(), /* unsolicitedPossDup= */ false), message);
+            new FixRequest(
+                message,
+                stored.sequence(),
+                /* resent= */ true,
+                stored.tradingDay(),
+                /* unsolicitedPossDup= */ false),
+            message);
       } catch (FieldNotFound | FieldException | UnsupportedMessageType _) {
         // Its answer would be a Reject, which can name a request only by its MsgSeqNum.
       }

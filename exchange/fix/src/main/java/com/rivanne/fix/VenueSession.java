@@ -1,6 +1,5 @@
 package com.rivanne.fix;
 
-import com.rivanne.fix.session.UnansweredRequests;
 import com.rivanne.client.CancelOnDisconnect;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.ClientSession;
@@ -18,6 +17,7 @@ import com.rivanne.fix.session.SessionOptions;
 import com.rivanne.fix.session.SessionState;
 import com.rivanne.fix.session.StateStore;
 import com.rivanne.fix.session.StreamFence;
+import com.rivanne.fix.session.UnansweredRequests;
 import com.rivanne.fix.venue.SharedLimits;
 import com.rivanne.fix.venue.Venue;
 import com.rivanne.protocol.ExecutionReport;
@@ -266,9 +266,10 @@ final class VenueSession implements StateStore.Listener {
         options = options.withReportStart(SessionOptions.ReportStart.OLDEST);
       }
     }
-    unanswered.applyLogon(options.resetsSequences() || followsLostReset, requests.getLogon().tradingDay());
-    if (options.reportStart() == SessionOptions.ReportStart.NOW) {
-      // An accepted one would count as confirmed, although no report answers it.
+    unanswered.applyLogon(
+        options.resetsSequences() || followsLostReset, requests.getLogon().tradingDay());
+    if (options.reportStart() == SessionOptions.ReportStart.NOW || options.firm() != state.firm()) {
+      // No report would answer an accepted one, and another firm would make it another request.
       unanswered.clearRequests();
     }
     if (options.nextExpectedSequence() > 0) {

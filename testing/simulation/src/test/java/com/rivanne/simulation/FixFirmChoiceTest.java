@@ -36,6 +36,24 @@ class FixFirmChoiceTest extends FixScenario {
   }
 
   @Test
+  void shouldNotAnswerTheRequestsOfTheEarlierFirmAfterAChange() {
+    assertAnswers(buyer, ORDER, "150=0|1=1");
+    buyer.dropInput();
+    buyer.sendMessage(ORDER);
+    runFor(1);
+    disconnectBuyer();
+    buyer.received.clear();
+    buyer.resetSequences();
+    buyer.logonFields.putAll(Map.of(7001, "2", 7003, "OLDEST"));
+    buyer.setConnecting(true);
+    waitUntil(buyer.session::isLoggedOn);
+    runFor(3);
+
+    assertThat(buyer.received).isEmpty();
+    assertAnswers(buyer, ORDER, "150=0|1=2");
+  }
+
+  @Test
   void shouldRejectMassCancelThatNamesTwoFirms() {
     var broker = logOn("BROKER", "RIVANNE", Map.of());
     assertAnswers(broker, ORDER + "|1=1", "150=0");

@@ -23,6 +23,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -87,16 +89,24 @@ public final class MajorityRecovery {
    * another.
    */
   public void recoverGroups(PlanCheck check) throws IOException {
-    boolean hasExecutedPlan = false;
+    Set<Integer> plannedGroupIds = new TreeSet<>();
     for (int attemptCount = 1; true; attemptCount++) {
       try {
         RecoveryPlan plan = createPlan();
-        if (hasExecutedPlan && plan.refusals().isEmpty() && plan.isEmpty()) {
-          return;
+        if (plannedGroupIds.isEmpty() || !plan.isEmpty() || !plan.refusals().isEmpty()) {
+          check.checkPlan(plan);
+          plan.survivors().forEach(survivor -> plannedGroupIds.add(survivor.groupId()));
+          if (plan.continuesRebuild()) {
+            plannedGroupIds.add(LEDGER);
+          }
+          executePlan(plan);
         }
-        check.checkPlan(plan);
-        hasExecutedPlan = true;
-        executePlan(plan);
+        // A later plan also omits a group of which too few replicas answer.
+        for (int groupId : plannedGroupIds) {
+          if (readPosition(groupId).isRebuilding()) {
+            throw new OutdatedPlanException("the recovery of the ledger is unfinished; try again");
+          }
+        }
         return;
       } catch (OutdatedPlanException exception) {
         if (attemptCount == MAX_PLAN_COUNT) {

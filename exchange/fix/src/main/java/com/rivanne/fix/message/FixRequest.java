@@ -1,8 +1,8 @@
 package com.rivanne.fix.message;
 
-import quickfix.field.MsgSeqNum;
 import java.util.Arrays;
 import quickfix.Message;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.PossResend;
 
@@ -38,7 +38,8 @@ public final class FixRequest {
   public FixRequest(
       Message message, int sequence, boolean resent, int tradingDay, boolean unsolicitedPossDup) {
     this.sequence = sequence;
-    headerSequence = sequence < 0 ? Fields.findPositiveInt(message.getHeader(), MsgSeqNum.FIELD) : sequence;
+    headerSequence =
+        sequence < 0 ? Fields.findPositiveInt(message.getHeader(), MsgSeqNum.FIELD) : sequence;
     this.resent = resent;
     this.tradingDay = tradingDay;
     type = Fields.getMessageType(message);

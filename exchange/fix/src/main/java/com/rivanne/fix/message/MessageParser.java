@@ -1,12 +1,12 @@
 package com.rivanne.fix.message;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 import quickfix.DataDictionary;
 import quickfix.Field;
@@ -100,7 +100,11 @@ public final class MessageParser {
       }
       DICTIONARY.validate(message);
       return message;
-    } catch (InvalidMessage | FieldNotFound | FieldException | IncorrectDataFormat | IncorrectTagValue _) {
+    } catch (InvalidMessage
+        | FieldNotFound
+        | FieldException
+        | IncorrectDataFormat
+        | IncorrectTagValue _) {
       return null;
     }
   }
@@ -124,7 +128,8 @@ public final class MessageParser {
   }
 
   private static boolean hasSupportedVersion(Message message) {
-    return Fields.getText(message.getHeader(), BeginString.FIELD, "").equals(DICTIONARY.getVersion());
+    return Fields.getText(message.getHeader(), BeginString.FIELD, "")
+        .equals(DICTIONARY.getVersion());
   }
 
   private static boolean isTimely(LocalDateTime sendingTime) {

@@ -101,8 +101,8 @@ public final class Answers {
   public static Message createBusinessRejection(FixRequest request, int reasonCode, String text) {
     Message answer = Fields.createMessage(MsgType.BUSINESS_MESSAGE_REJECT);
     if (!request.precedesReset()) {
- answer.setInt(RefSeqNum.FIELD, request.sequence());
-}
+      answer.setInt(RefSeqNum.FIELD, request.sequence());
+    }
     answer.setString(RefMsgType.FIELD, request.getType());
     request
         .message()
@@ -151,7 +151,8 @@ public final class Answers {
         Price.FIELD,
         OrdStatusReqID.FIELD);
     boolean status = request.isStatusRequest();
-    String execId = "R" + request.getHeaderSequence() + "-" + Fields.getText(answer, ClOrdID.FIELD, "");
+    String execId =
+        "R" + request.getHeaderSequence() + "-" + Fields.getText(answer, ClOrdID.FIELD, "");
     answer.setString(ExecID.FIELD, status ? ExecutionReports.STATUS_EXEC_ID : execId);
     answer.setChar(ExecType.FIELD, status ? ExecType.ORDER_STATUS : ExecType.REJECTED);
     answer.setChar(OrdStatus.FIELD, OrdStatus.REJECTED);

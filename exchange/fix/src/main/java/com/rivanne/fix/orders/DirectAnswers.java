@@ -77,7 +77,9 @@ final class DirectAnswers {
 
   /** A request that precedes a reset counts as MsgSeqNum 1. */
   int getOldestPendingSequence() {
-    return pendingSequences.isEmpty() ? Integer.MAX_VALUE : Math.max(1, pendingSequences.firstKey());
+    return pendingSequences.isEmpty()
+        ? Integer.MAX_VALUE
+        : Math.max(1, pendingSequences.firstKey());
   }
 
   boolean isPending(int sequence) {

@@ -92,7 +92,8 @@ public final class StateStore {
     fence.writeTo(payload);
     ByteWriter encodedState = new ByteWriter();
     state.writeTo(encodedState);
-    unanswered.writeTo(payload, CopyRecord.MAX_PAYLOAD_BYTES - payload.getLength() - encodedState.getLength());
+    unanswered.writeTo(
+        payload, CopyRecord.MAX_PAYLOAD_BYTES - payload.getLength() - encodedState.getLength());
     payload.writeBytes(encodedState);
     SessionState shorterState =
         payload.getLength() > CopyRecord.MAX_PAYLOAD_BYTES ? state.shrinkState() : null;

@@ -18,6 +18,7 @@ import com.rivanne.transport.Endpoint;
 import com.rivanne.transport.EventLoop;
 import com.rivanne.transport.Host;
 import com.rivanne.transport.ReconnectingLink;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>With up to 16 peers, each node samples them all. With more, only the ledger nodes do, and each
  * {@linkplain SampleRelay relays} its samples to the matching nodes. Those sample only the other
- * replicas of their shards, and until the first relay the ledger nodes. So connections and messages
- * grow in proportion to the nodes, and every clock still counts once in each node's median.
+ * replicas of their shards, and until the first relay the ledger nodes and the next 16 matching
+ * nodes. So connections and messages grow in proportion to the nodes, and every clock still counts
+ * once in each node's median.
  */
 public final class ClockExchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockExchange.class);
@@ -137,9 +139,9 @@ public final class ClockExchange {
     List<NodeConfig> sampledNodes = listPeerNodes(config);
     peerNodeIds = listSortedIds(sampledNodes);
     if (usesRelay() && node.role() == Role.MATCHING) {
-      List<NodeConfig> ledgerNodes = relayReceived ? List.of() : config.getNodes(Role.LEDGER);
+      Stream<NodeConfig> initialNodes = relayReceived ? Stream.empty() : listInitialNodes(config);
       sampledNodes =
-          Stream.concat(config.getPeers(node.id()).stream(), ledgerNodes.stream()).toList();
+          Stream.concat(config.getPeers(node.id()).stream(), initialNodes).distinct().toList();
     }
     Links.updateLinks(
         peers,
@@ -147,6 +149,16 @@ public final class ClockExchange {
         peer -> List.of(new Endpoint.Service(peer.id(), 0, ServiceId.CLOCK)),
         endpoint -> new Peer(endpoint, config.getNode(endpoint.nodeId()).role()),
         peer -> peer.link.close());
+  }
+
+  /** Without the next matching nodes, a start in a ledger's outage would trust three clocks. */
+  private Stream<NodeConfig> listInitialNodes(ClusterConfig config) {
+    return Stream.concat(
+        config.getNodes(Role.LEDGER).stream(),
+        config.getNodes(Role.MATCHING).stream()
+            .filter(peer -> peer.id() != node.id())
+            .sorted(Comparator.comparingLong(peer -> Integer.toUnsignedLong(peer.id() - node.id())))
+            .limit(MAX_PEER_COUNT_WITHOUT_RELAY));
   }
 
   private void samplePeers() {

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster whose matching nodes learn most clocks from the ledger nodes. */
 class RelayedClockTest {
@@ -83,6 +84,19 @@ class RelayedClockTest {
   }
 
   @Test
+  void shouldOutvoteAShardsWrongClocksAfterAStartWithoutALedgerNode() {
+    assertTimeAfterStartWithoutLedger(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Until its first relay, a node samples only 16 further matching nodes",
+      withExceptions = AssertionError.class)
+  void shouldOutvoteAnyMinorityAfterAStartWithoutALedgerNode() {
+    assertTimeAfterStartWithoutLedger(MATCHING_NODE_COUNT / 2 - 1);
+  }
+
+  @Test
   void shouldIgnoreAJumpOfALedgerNodesMonotonicClock() {
     startNodes();
     for (int step = 0; step < 100; step++) {
@@ -138,12 +152,25 @@ class RelayedClockTest {
     return frame.toByteArray();
   }
 
+  private void assertTimeAfterStartWithoutLedger(int wrongClockCount) {
+    for (int nodeId = 0; nodeId < MATCHING_NODE_COUNT; nodeId++) {
+      startNode(nodeId, Duration.ofDays(nodeId < wrongClockCount ? 1 : 0));
+    }
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertTime(0, Duration.ZERO);
+  }
+
+  private void startNode(int nodeId, Duration clockError) {
+    SimulatedHost host = simulator.startNode(nodeId, 1);
+    setClockError(host, clockError);
+    hosts.add(host);
+    clocks.add(ClockExchange.startSampling(host, config, nodeId));
+  }
+
   private void startNodes() {
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-      SimulatedHost host = simulator.startNode(nodeId, 1);
-      setClockError(host, Duration.ZERO);
-      hosts.add(host);
-      clocks.add(ClockExchange.startSampling(host, config, nodeId));
+      startNode(nodeId, Duration.ZERO);
     }
     simulator.runFor(Duration.ofSeconds(2));
   }
