@@ -123,7 +123,7 @@ The verdicts on keeping a promise come from reading the code's tests and the jou
 | A resent cancel executes | Not after a Logon that was too low, a change of credential or a reset | No: it may have executed before | No |
 | Arrived reports are not repeated after a disconnect | They are, with a flag, if the gateway missed a session message | No: a rejected fill would be lost | No |
 | A new FIX session starts from now | Only with `MsgSeqNum` 1 | No: a token rotation would lose fills | Yes |
-| A Logon with contradictory numbers is refused | One that is too low passes after 10 s, or after a refused reset | Only with the lockout of an engine that has reset | In part: the known issues imply it, and the changelog lists the fix |
+| A Logon with contradictory numbers is refused | One that is too low passes after a refused reset | Only with the lockout of an engine that has reset | In part: the known issues imply it, and the changelog lists the fix |
 | After a disconnect, messages that were read are processed for 4 s | Until the next Logon | No: they could follow its mass cancel | No; the changelog lists the fix |
 | A Logon needs the shard that stores its session | It needs two of three stores, and both shards after a recovery of the ledger | Only with the outage that one shard caused | In part: not for the recovery |
 | A grace period starts at once on a close | 3 s after the venue ends a session, and up to 60 s for FIX while a gateway is silent | Only by cancelling healthy clients' orders. The 60 s are a choice. | Yes for FIX; no for the 3 s of other clients |
