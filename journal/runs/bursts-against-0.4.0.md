@@ -39,3 +39,14 @@ About `017d140f`, which also has the compiler's lower priority, in turn with the
 | 0.4.0 | `wide-books` | 0, 0 | 0 | 5.6, 6.0 | 17, 17 | 41, 46 | 152, 176 | 58, 43 |
 
 `news` was better in each pair, though the third had unequal steal. **`wide-books` was worse in both.**
+
+`6626dc7d` lacks the lower priority, and ran in turn with the release: `open` for 30 s with seed 404, and `wide-books` with the seeds above. All were verified, and refused nothing.
+
+| Build | Flow | Steal, s | Ack p50 | p99 | p99.9 | Settlement p99 | Worst of the first five seconds |
+|---|---|---|---|---|---|---|---|
+| `6626dc7d` | `open` | 14 | 6.6 | 14 | 28 | 150 | 25 |
+| 0.4.0 | `open` | 71 | 9.5 | 40 | 189 | 336 | 331 |
+| `6626dc7d` | `wide-books` | 1, 1 | 6.6, 6.8 | 307, 504 | 561, 950 | 774, 627 | 589, 1,155 |
+| 0.4.0 | `wide-books` | 2, 1 | 7.0, 6.5 | 45, 32 | 95, 55 | 187, 168 | 75, 56 |
+
+So the priority is not what slows the step of `wide-books`. After five seconds, both builds have about the same p99.

@@ -40,7 +40,7 @@ Bursts of 8 or 9 s, in turn. A round is in seconds, and `b` marks one of plain b
 | The same, at nice 10 | 10.0, 7.0, 8.8 | 668, 2,261, 287 | 14, 5, 2 | None refused. Built in `017d140f`, and removed. |
 | The same, with lookups always allowed on the loops' CPUs | 9.2, 10.4, 11.2 | 7,143, 8,323, 7,438 | 5, 1, 1 | No gain. Two refused requests. |
 
-The lower priority would also help a node that had no warm-up. But both bursts of `wide-books` with it and the new warm-up had a slow step, which the release had not, and I had no run left to separate the two.
+The lower priority would also help a node that had no warm-up. I removed it because both bursts of `wide-books` with it had a slow step. Two later ones without it were slower still, so it is probably worth restoring.
 
 ## Cost
 
@@ -48,7 +48,7 @@ A warm-up takes 16 s longer, so `up` and each node of a `restart` in an idle clu
 
 ## What stands in the way
 
-- **`wide-books` has a worse step than the release:** three seconds at 0.2 to 0.5 s in both runs. The rounds of bursts have only the mix of `open`, which is a suspect beside the priority. Its loops are also 3 to 5 points busier.
+- **`wide-books` has a worse step than the release:** up to five seconds at 0.1 to 1.2 s, in four runs of four. None was sampled, so the cause is not known. Suspects are the rounds of bursts, which have only the mix of `open`, and the yielding sweeps of `02051483`. Before both, its p99 was 64 ms to 3 s.
 - **The first second of `news`** has a p99 of 26 to 65 ms, while about 13 shards leave the hot one's loop.
 - **A disturbed host** fills the loops to 90%, and then a backlog of 1 to 2 s builds with any warm-up.
 
