@@ -30,4 +30,5 @@
 - [An uneven assignment of loops outlasted every stall](frozen-loop-assignment.md)
 - [A stalled loop stopped a hot shard on another loop](stalled-loop-stops-hot-shard.md)
 - [One order's fills blocked their event loop](sweeps-did-not-yield.md) (partly open)
+- [A sweep on a busy loop stalled settlement](sweep-starved-on-busy-loop.md)
 - [The step to a burst starved the writers of history](../../decisions/performance/compiler-backlog.md) (partly open)

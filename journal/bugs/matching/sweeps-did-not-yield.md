@@ -12,7 +12,7 @@ An order that exhausts it suspends the entry, as a mass cancel does. No result, 
 - The order has used its ID by then, so it resumes past duplicate detection. A mass cancel uses its ID last instead.
 - A partly traded level is published only when the order leaves it, so market data has the same sequences as before.
 - Between two fills the order is neither in its book nor ended, and a query would call it filled. Each step of a query, and each page of a book, therefore waits for the order's end.
-  The sweep then yields once more, so that successive sweeps cannot starve those reads.
+  If one has waited, the sweep then yields once more, so that successive sweeps cannot starve those reads.
 - The watch of a replaced order changes only after the self-trade cancellations, for the same reason.
 
 An auction's pricing reads 16,384 levels of a side in a step, and keeps their running totals. Each price, also those of the exclusion of market buys, then takes logarithmic time instead of another pass.
@@ -28,7 +28,7 @@ and queries a sweeping replace. `MarketResumptionTest` asks for a book during a 
 
 **Wrong guess.** The two replicas of that comparison first built their own entries, and their digests differed. A leader ends an entry wherever a search waits, and the digest covers each entry's end.
 
-**Cost.** A sweep takes one iteration of its loop for each step, so it takes longer beside a busy shard. Queries of its shard wait as long.
+**Cost.** A sweep takes longer beside a busy shard, [at first ten times as long](sweep-starved-on-busy-loop.md). Queries of its shard wait as long.
 
 `ShardBenchmark` ran with both builds in one JVM, which alternated between them every 100,000 requests. The load average was over 100, where separate runs differed tenfold.
 Each row is one JVM, with other seeds for the two builds, and the mean of three times 2,000,000 requests. So a cost below about a tenth is neither shown nor excluded.

@@ -73,10 +73,20 @@ public final class HistoryReader {
     }
   }
 
-  /** Queues the reads that have waited. Call when a suspended order has ended. */
-  public void resumeReads() {
+  /**
+   * Queues the reads that have waited. Call when a suspended order has ended.
+   *
+   * @return whether there were any; the caller must then suspend its entry, which resumes after
+   *     them
+   */
+  public boolean resumeReads() {
+    if (waitingReads.isEmpty()) {
+      return false;
+    }
     waitingReads.forEach(read -> workers.runOnLoop(() -> runBetweenOrders(read)));
     waitingReads.clear();
+    workers.deferApply();
+    return true;
   }
 
   /** Finds an ID's first result from {@code day} on, else its latest unarchived one, or null. */

@@ -302,9 +302,14 @@ public final class ShardHistory {
     return backlogged;
   }
 
-  /** Has an entry that the caller now suspends offered again in the loop's next iteration. */
+  /** Has an entry that the caller now suspends offered again by the loop's next iteration. */
   public void yieldApply() {
     workers.yieldApply();
+  }
+
+  /** Returns whether an entry has yielded since the last call, and so may continue at once. */
+  public boolean takeYield() {
+    return workers.takeYield();
   }
 
   /** Sets the sink that gets each later report while its event is recorded. */

@@ -24,6 +24,7 @@ final class Workers {
   private final WorkerTasks tasks;
   private int lookupWorkerIndex;
   private boolean applySuspended;
+  private boolean yielded;
   private FileLease lease = new FileLease();
 
   Workers(Replica replica, Executor loop) {
@@ -89,8 +90,20 @@ final class Workers {
     }
   }
 
-  /** Suspends the state machine until the loop's next iteration. */
+  /** Suspends the state machine until the loop's next iteration, unless it continues earlier. */
   void yieldApply() {
+    deferApply();
+    yielded = true;
+  }
+
+  boolean takeYield() {
+    boolean hadYielded = yielded;
+    yielded = false;
+    return hadYielded;
+  }
+
+  /** Suspends the state machine until the loop has run its queued tasks. */
+  void deferApply() {
     suspendApply();
     tasks.runOnLoop(this::resumeApply);
   }

@@ -431,23 +431,32 @@ final class MatchingEngine {
 
   private boolean suspendSweep(OrderBook book, long orderId, long quantity, boolean selfTrading) {
     return suspendOrder(
-        (request, _) -> continueSweep(request, book, orderId, quantity, selfTrading));
+        (request, results) ->
+            continueSweep(request, book, orderId, quantity, selfTrading, results));
   }
 
   private boolean continueSweep(
-      OrderRequest request, OrderBook book, long orderId, long quantity, boolean selfTrading) {
+      OrderRequest request,
+      OrderBook book,
+      long orderId,
+      long quantity,
+      boolean selfTrading,
+      ResultListener results) {
     long remainingQuantity = matchOrder(request, book, quantity);
     if (hasFurtherFills(request, book, remainingQuantity)) {
       return suspendSweep(book, orderId, remainingQuantity, selfTrading);
     }
     finishExecution(request, book, orderId, remainingQuantity, selfTrading, /* traded= */ true);
-    // Yields once more, so that the reads that have waited precede the next sweep.
-    history.getReader().resumeReads();
-    return suspendOrder(
-        (_, results) -> {
-          sendResult(results, Reason.NONE, orderId);
-          return true;
-        });
+    // The reads that have waited precede the next sweep.
+    if (history.getReader().resumeReads()) {
+      return saveNextStep(
+          (_, listener) -> {
+            sendResult(listener, Reason.NONE, orderId);
+            return true;
+          });
+    }
+    sendResult(results, Reason.NONE, orderId);
+    return true;
   }
 
   /** Returns the part of {@code quantity} that is not filled yet. */
@@ -480,9 +489,13 @@ final class MatchingEngine {
 
   /** Returns false, for the caller to return. */
   private boolean suspendOrder(OrderStep nextStep) {
+    history.yieldApply();
+    return saveNextStep(nextStep);
+  }
+
+  private boolean saveNextStep(OrderStep nextStep) {
     suspendedStep = nextStep;
     orders.setHandlesPinned(true);
-    history.yieldApply();
     return false;
   }
 

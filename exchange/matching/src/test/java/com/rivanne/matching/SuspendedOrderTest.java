@@ -116,6 +116,26 @@ class SuspendedOrderTest {
         .allMatch(match -> match.filledQuantity() % ORDER_COUNT == 0);
   }
 
+  @Example
+  void shouldBeAbleToContinueAtOnceUnlessAReadWaitsForTheEndOfASweep() {
+    TestShard shard = createShard(index -> createBuy("b" + index, 1, 100));
+    List<Boolean> yields = new ArrayList<>();
+    shard.setSuspensionListener(() -> yields.add(shard.getState().getHistory().takeYield()));
+    shard.getState().setOrderWorkPerStep(1);
+    shard.submitRequest(createSell("s1", 2, 100).setFirm(2));
+    assertThat(yields).containsExactly(true);
+    shard.awaitWorkers();
+
+    shard.setSuspensionListener(
+        () -> {
+          yields.add(shard.getState().getHistory().takeYield());
+          shard.getState().getHistory().getReader().runBetweenOrders(() -> {});
+        });
+    shard.submitRequest(createSell("s2", 2, 100).setFirm(2));
+
+    assertThat(yields).containsExactly(true, true, false);
+  }
+
   private static CompletableFuture<List<Match>> startQuery(TestShard shard, Query query) {
     var answer = new CompletableFuture<List<Match>>();
     shard.getState().getQueries().answerQuery(query, (_, matches) -> answer.complete(matches));

@@ -26,7 +26,35 @@ record MatchingContext(
     RetryCache retryCache,
     RecordWindow recordWindow,
     Activity activity,
-    Map<Integer, ShardState> startedShards) {
+    Map<Integer, ShardState> startedShards,
+    ExtraStepBudget extraStepBudget) {
+  MatchingContext(
+      EventLoop loop,
+      ClusterClock clock,
+      ClusterConfig cluster,
+      MatchingConfig config,
+      ShardService shardService,
+      Sealer sealer,
+      OperatorServices operatorServices,
+      RetryCache retryCache,
+      RecordWindow recordWindow,
+      Activity activity,
+      Map<Integer, ShardState> startedShards) {
+    this(
+        loop,
+        clock,
+        cluster,
+        config,
+        shardService,
+        sealer,
+        operatorServices,
+        retryCache,
+        recordWindow,
+        activity,
+        startedShards,
+        new ExtraStepBudget());
+  }
+
   /** Returns the time with which to stamp a log entry. */
   long getStampTimeUs() {
     return clock.getStampTimeUs(loop);

@@ -37,6 +37,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
   private final ShardState state;
   // The context of the event loop that owns this shard now.
   private MatchingContext context;
+  private ExtraStepBudget.Share extraSteps;
   private @Nullable ShardLeader leader;
   private long lastTenure;
   private long proposedMinLedgerTerm;
@@ -47,6 +48,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     this.executor = executor;
     this.replica = replica;
     this.state = state;
+    extraSteps = context.extraStepBudget().createShare();
   }
 
   /** Gateways see a move as a change of leader, and send their unanswered batches again. */
@@ -57,6 +59,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
 
   void attachToLoop(MatchingContext newContext) {
     context = newContext;
+    extraSteps = context.extraStepBudget().createShare();
     executor.attach(context.loop());
     state.setLoopResources(context.recordWindow(), context.retryCache());
     registerWithLoop();
@@ -81,10 +84,7 @@ final class ShardStateMachine implements StateMachine, SealableShard {
     long settledEpoch = getEpochs().getSettledEpoch();
     ExposureReport exposureReport = getExposureReport();
     getEpochs().setEntryTerm(term);
-    boolean applied =
-        leader == null
-            ? state.applyEntry(payload, ResultListener.DISCARD)
-            : leader.applyEntry(index, term, payload);
+    boolean applied = applySteps(index, term, payload);
     if (getEpochs().getOpenEpoch() != openEpoch || getEpochs().getSettledEpoch() != settledEpoch) {
       context.sealer().onShardChange(this);
     }
@@ -92,6 +92,30 @@ final class ShardStateMachine implements StateMachine, SealableShard {
       context.sealer().onCreditCount(this);
     }
     return applied;
+  }
+
+  private boolean applySteps(long index, long term, ByteReader payload) {
+    int startPosition = payload.getPosition();
+    int entryBytes = payload.getRemaining();
+    extraSteps.onEntryOffered();
+    while (!applyStep(index, term, payload)) {
+      if (!state.getHistory().takeYield()) {
+        return false;
+      }
+      if (!extraSteps.tryTakeStep()) {
+        extraSteps.onYield();
+        return false;
+      }
+      payload.setPosition(startPosition);
+    }
+    extraSteps.onEntryApplied(entryBytes);
+    return true;
+  }
+
+  private boolean applyStep(long index, long term, ByteReader payload) {
+    return leader == null
+        ? state.applyEntry(payload, ResultListener.DISCARD)
+        : leader.applyEntry(index, term, payload);
   }
 
   @Override
