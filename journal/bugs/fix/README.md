@@ -78,3 +78,4 @@
 - [After a gateway's crash, the fence of many FIX sessions had their orders refused](closures-filled-the-query-window.md)
 - [Simultaneous FIX Logons of one credential were refused, again and again](repeats-filled-the-swap-queue.md)
 - [A reset that changed the firm rejected an executed order](stored-requests-of-another-firm.md)
+- [A FIX session that outlived a recovery of the ledger never wrote its copy there again](ledger-copy-after-recovery.md)

@@ -275,7 +275,8 @@ final class ActiveSession implements FixEngine.Listener {
     }
     marketWatches.sendChanges();
     probeTradingDay();
-    if (!closed && store.isIdle() && (progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS)) {
+    boolean isSaveDue = progressUnsaved || nowNs - savedAtNs >= SAVE_INTERVAL_NS;
+    if (!closed && store.isIdle() && (isSaveDue || store.needsSave())) {
       saveProgress();
     }
     if (relay.isStarted() && deferredResendRequest == null) {

@@ -346,6 +346,7 @@ final class VenueSession implements StateStore.Listener {
   private final class GatewayEvents implements SessionListener {
     @Override
     public void onLogon(LogonAccepted logon) {
+      store.rereadLedger();
       SessionState savedState = deferredState;
       if (savedState != null && requests.isLoggedOn()) {
         deferredState = null;

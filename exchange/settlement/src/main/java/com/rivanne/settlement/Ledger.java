@@ -43,7 +43,9 @@ public final class Ledger {
   private final LedgerCalendar calendar = new LedgerCalendar();
   private final CredentialTable credentials = new CredentialTable();
   private final SequencedSet<String> revokedOwners = new LinkedHashSet<>();
-  private final CheckpointTable checkpoints = new CheckpointTable(revokedOwners, () -> true);
+  // Versions start higher after each recovery, so that no earlier swap matches a later entry.
+  private final CheckpointTable checkpoints =
+      new CheckpointTable(revokedOwners, () -> true, () -> getAccess().getForcedRevision());
   private int clusterVersion = ClusterVersions.V1;
   // Covers the state after each entry since the start of cluster version 2.
   private long digest;
@@ -220,7 +222,10 @@ public final class Ledger {
         yield null;
       }
       case LedgerEntry.SwapCheckpoint swap -> {
-        checkpoints.applySwap(swap.request());
+        // A repeated Rebuild would delete the entry without raising the initial version.
+        if (!isRebuilding()) {
+          checkpoints.applySwap(swap.request());
+        }
         yield null;
       }
       case LedgerEntry.ChangeDay change -> {

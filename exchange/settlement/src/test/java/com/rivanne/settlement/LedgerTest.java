@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.cluster.EpochHash;
 import com.rivanne.cluster.ledger.FillRange;
 import com.rivanne.cluster.ledger.NetsWriter;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.cluster.shard.CheckpointRequest;
 import com.rivanne.codec.ByteReader;
 import com.rivanne.codec.ByteWriter;
+import com.rivanne.protocol.wire.Checkpoint;
 import com.rivanne.protocol.wire.SwapCheckpoint;
 import com.rivanne.settlement.LedgerEntry.Chunk;
 import com.rivanne.settlement.LedgerEntry.Close;
@@ -52,6 +54,30 @@ class LedgerTest {
 
     restored.applyEntry(2, new LedgerEntry.Rebuild(0, 0));
     assertThat(restored.getCheckpoints().getCheckpoint(request).version()).isZero();
+  }
+
+  @Test
+  void shouldNotRepeatCheckpointVersionsAfterRecovery() {
+    long firstVersion = swapCheckpoint(0, 1).version();
+    for (long round = 1; round <= 2; round++) {
+      ledger.applyEntry(2, new LedgerEntry.Rebuild(0, 0));
+      ledger.applyEntry(2, new LedgerEntry.ChangeAccess(ClientAccess.createForcedClosure(round)));
+      Checkpoint deleted = swapCheckpoint(0, 2);
+      assertThat(deleted.value()).isEmpty();
+      assertThat(deleted.version()).isGreaterThan(firstVersion);
+
+      long nextVersion = swapCheckpoint(deleted.version(), 3).version();
+
+      assertThat(swapCheckpoint(firstVersion, 4).value()).containsExactly(3);
+      firstVersion = nextVersion;
+    }
+  }
+
+  private Checkpoint swapCheckpoint(long expectedVersion, int value) {
+    var swap = new SwapCheckpoint("a", expectedVersion, new byte[] {(byte) value});
+    var request = new CheckpointRequest(0, 1, "desk", swap);
+    ledger.applyEntry(2, new LedgerEntry.SwapCheckpoint(request));
+    return ledger.getCheckpoints().getCheckpoint(request);
   }
 
   @Test

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rivanne.client.ClientOptions;
 import com.rivanne.client.SessionListener;
 import com.rivanne.cluster.Role;
+import com.rivanne.operator.OperatorSession;
 import com.rivanne.protocol.Reason;
 import com.rivanne.protocol.wire.StreamClosures;
+import com.rivanne.recovery.AccessClient;
+import com.rivanne.recovery.FutureWaiter;
+import com.rivanne.recovery.MajorityRecovery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +107,57 @@ class FixShardOutageTest extends FixScenario {
 
     runFor(4);
     assertThat(buyer.session.isLoggedOn()).as("logged on").isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void shouldLogOnWithoutOneShardAfterStayingConnectedThroughLedgerRecovery(
+      int stoppedShard, boolean gatewayMissesClosure) {
+    SimulatedNode gateway = buyer.getGateway();
+    var network = run.simulator().getNetwork();
+    runFor(1);
+    if (gatewayMissesClosure) {
+      cluster
+          .getNodes(Role.LEDGER)
+          .forEach(node -> network.partitionHosts(gateway.getId(), node.getId()));
+    }
+    recoverLedger();
+    network.healPartitions();
+    runFor(10);
+    assertThat(buyer.session.isLoggedOn()).as("logged on").isTrue();
+    assertThat(buyer.logonSequences).hasSize(1);
+    disconnectBuyer();
+    stopShard(stoppedShard);
+
+    buyer.setConnecting(true);
+
+    runFor(4);
+    assertThat(buyer.session.isLoggedOn()).as("logged on again").isTrue();
+  }
+
+  /** Destroys a majority of the ledger, recovers it, and reopens the venue. */
+  private void recoverLedger() {
+    List<SimulatedNode> nodes = cluster.getNodes(Role.LEDGER);
+    for (SimulatedNode node : nodes.subList(0, nodes.size() / 2 + 1)) {
+      node.losePower();
+      node.wipeDisk();
+    }
+    restartNodes();
+    runFor(4);
+    var waiter =
+        new FutureWaiter() {
+          @Override
+          public <T> T awaitResult(CompletableFuture<T> future) {
+            waitUntil(future::isDone);
+            return future.join();
+          }
+        };
+    OperatorSession session = cluster.openOperatorSession();
+    var recovery = new MajorityRecovery(session, waiter, Duration.ofSeconds(20));
+    recovery.executePlan(recovery.createPlan());
+    runFor(2);
+    var client = new AccessClient(session, Duration.ofSeconds(20));
+    waiter.awaitResult(client.reopenVenue(waiter.awaitResult(client.readAccess())));
   }
 
   @Test

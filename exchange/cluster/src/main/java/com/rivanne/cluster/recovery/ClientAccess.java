@@ -34,6 +34,11 @@ public record ClientAccess(long revision, boolean closed, long shardRoundSum, lo
     return new ClientAccess(0, false, 0, HistoryIds.deriveInitialId(clusterId));
   }
 
+  /** Returns the revision of the ledger's latest forced closure, or 0 if it has had none. */
+  public long getForcedRevision() {
+    return revision >>> REVISION_BITS_PER_ROUND << REVISION_BITS_PER_ROUND;
+  }
+
   public ClientAccess createClosure() {
     return new ClientAccess(revision + 1, true, shardRoundSum, historyId);
   }

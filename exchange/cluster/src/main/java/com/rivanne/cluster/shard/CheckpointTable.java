@@ -12,6 +12,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The small values that clients store in a group, by credential and name. Loop-owned. */
 public final class CheckpointTable {
@@ -32,6 +33,7 @@ public final class CheckpointTable {
   private final Map<String, Usage> usageByOwner = new HashMap<>();
   private final SequencedSet<String> revokedOwners;
   private final BooleanSupplier hasVersion4Rules;
+  private final LongSupplier initialVersion;
   private long byteCount;
 
   private record Entry(String key, long version, byte[] value) {}
@@ -47,7 +49,16 @@ public final class CheckpointTable {
    *     and stores them. The table removes an owner that swaps again, or whose entries it deletes.
    */
   public CheckpointTable(SequencedSet<String> revokedOwners, BooleanSupplier hasVersion4Rules) {
+    this(revokedOwners, hasVersion4Rules, () -> 0);
+  }
+
+  /** {@code initialVersion} supplies the version of a name that has no entry. */
+  public CheckpointTable(
+      SequencedSet<String> revokedOwners,
+      BooleanSupplier hasVersion4Rules,
+      LongSupplier initialVersion) {
     this.revokedOwners = revokedOwners;
+    this.initialVersion = initialVersion;
     this.hasVersion4Rules = hasVersion4Rules;
   }
 
@@ -57,7 +68,7 @@ public final class CheckpointTable {
     Entry entry = entries.get(toKey(request.owner(), name));
     boolean limitReached = exceedsOwnerLimit(request) || exceedsSharedLimit(request);
     return entry == null
-        ? new Checkpoint(name, 0, limitReached, new byte[0])
+        ? new Checkpoint(name, initialVersion.getAsLong(), limitReached, new byte[0])
         : new Checkpoint(name, entry.version(), limitReached, entry.value());
   }
 

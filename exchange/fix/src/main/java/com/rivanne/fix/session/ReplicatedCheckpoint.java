@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The first takeover needs the home copy, which alone has the payload of an earlier release.
  *   <li>After that, a ledger without a record may have lost one in a recovery. It votes again only
  *       for a connection that has taken over without it.
+ *   <li>A recovery gives that ledger a version above 0, and the connection may have been replaced
+ *       before it. The shards must then confirm a write that began after that version was read.
  * </ul>
  */
 final class ReplicatedCheckpoint {
@@ -65,6 +67,9 @@ final class ReplicatedCheckpoint {
   private CopyRecord loadedRecord = CopyRecord.EMPTY;
   // The latest write of this connection.
   private CopyRecord ownRecord = CopyRecord.EMPTY;
+  private long ledgerVersionAtPhaseStart;
+  // After the ledger answered with this version, the shards showed that no takeover has followed.
+  private long confirmedLedgerVersion;
   private boolean takenOver;
   private boolean conflicted;
 
@@ -98,6 +103,19 @@ final class ReplicatedCheckpoint {
       ownRecord = new CopyRecord(writerId, ballot, ballot, ownRecord.writeNumber() + 1, payload);
       startPhase(takenOver ? Phase.ACCEPT : Phase.PROMISE);
     }
+  }
+
+  /** Call after each logon to the gateway, because a recovery of the ledger ends its sessions. */
+  void rereadLedger() {
+    copies.replaceAll(
+        copy -> copy.location == CheckpointCopy.LEDGER ? new Copy(copy.location) : copy);
+  }
+
+  /** Returns whether the ledger gets its record only after another write. */
+  boolean needsWrite() {
+    return takenOver
+        && !conflicted
+        && copies.stream().anyMatch(copy -> copy.isKnown() && !copy.limitReached && !canVote(copy));
   }
 
   void repeatSwaps() {
@@ -142,12 +160,15 @@ final class ReplicatedCheckpoint {
   private void startPhase(Phase next) {
     phase = next;
     phaseStartNs = loop.getTimeNs();
+    ledgerVersionAtPhaseStart = copies.getLast().version;
     sendSwaps();
   }
 
   private void advancePhase() {
     if (phase == Phase.READ) {
       loadedRecord = findLatestRecord();
+    } else if (phase == Phase.PROMISE && isFirstTakeover() && hasCompletedPhase(getHome())) {
+      confirmedLedgerVersion = ledgerVersionAtPhaseStart;
     }
     if (isIdle()) {
       sendSwaps();
@@ -173,6 +194,7 @@ final class ReplicatedCheckpoint {
       startPhase(Phase.ACCEPT);
     } else {
       takenOver = true;
+      confirmedLedgerVersion = ledgerVersionAtPhaseStart;
       startPhase(Phase.IDLE);
       listener.onWrite();
     }
@@ -206,10 +228,11 @@ final class ReplicatedCheckpoint {
   }
 
   private boolean canVote(Copy copy) {
-    return copy.location != CheckpointCopy.LEDGER
-        || copy.version > 0
-        || takenOver
-        || isFirstTakeover();
+    if (copy.location != CheckpointCopy.LEDGER || copy.hasRecord()) {
+      return true;
+    }
+    return (takenOver || isFirstTakeover())
+        && (phase == Phase.READ || copy.version == 0 || copy.version == confirmedLedgerVersion);
   }
 
   private boolean hasCompletedPhase(Copy copy) {
@@ -253,7 +276,7 @@ final class ReplicatedCheckpoint {
     if (copy.location != CheckpointCopy.LEDGER) {
       return !isIdle();
     }
-    return (takenOver && copy.version <= 0)
+    return (takenOver && !copy.hasRecord())
         || (!isIdle() && (isLate(copies.get(0)) || isLate(copies.get(1))));
   }
 
@@ -307,6 +330,10 @@ final class ReplicatedCheckpoint {
 
     boolean isKnown() {
       return version != SwapCheckpoint.READ_ONLY;
+    }
+
+    boolean hasRecord() {
+      return stored.promisedBallot() > 0;
     }
 
     void sendSwap(byte[] value) {

@@ -77,6 +77,16 @@ public final class StateStore {
     return checkpoint.isIdle();
   }
 
+  /** Call after each logon to the gateway, which may follow a recovery of the ledger. */
+  public void rereadLedger() {
+    checkpoint.rereadLedger();
+  }
+
+  /** Returns whether a copy of the state is missing until the next save. */
+  public boolean needsSave() {
+    return checkpoint.needsWrite();
+  }
+
   public void loadState() {
     checkpoint.readPayload(getShardCount());
   }

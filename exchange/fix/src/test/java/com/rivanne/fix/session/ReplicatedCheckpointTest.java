@@ -63,6 +63,24 @@ class ReplicatedCheckpointTest {
   }
 
   @Test
+  void shouldNotLetReplacedWriterVoteWithRecoveredLedger() {
+    var cluster = new Cluster(1, LEGACY_PAYLOAD);
+    Writer first = cluster.takeOver();
+    cluster.stoppedCopies.add(CheckpointCopy.HOME);
+    assertThat(cluster.takeOver().writeCount).isOne();
+    cluster.stoppedCopies.clear();
+    cluster.stoppedCopies.add(CheckpointCopy.SECOND_SHARD);
+    cluster.recoverLedger();
+
+    first.reconnect();
+    first.writePayload();
+    cluster.runFor(3000);
+
+    assertThat(first.writeCount).isOne();
+    assertThat(cluster.getStored(CheckpointCopy.LEDGER).value()).isEmpty();
+  }
+
+  @Test
   void shouldWaitForHomeCopyOfEarlierRelease() {
     var cluster = new Cluster(1, "x".repeat(SwapCheckpoint.MAX_VALUE_BYTES - Long.BYTES));
     cluster.stoppedCopies.add(CheckpointCopy.HOME);
@@ -102,6 +120,7 @@ class ReplicatedCheckpointTest {
     private final Set<CheckpointCopy> stoppedCopies = EnumSet.noneOf(CheckpointCopy.class);
     private final List<Writer> writers = new ArrayList<>();
     private String acknowledgedPayload;
+    private long recoveryRound;
     private int lossPercent;
     private int maxDelayMs = 200;
 
@@ -125,14 +144,19 @@ class ReplicatedCheckpointTest {
       } else if (choice < 13) {
         writers.getLast().closed = true;
       } else if (choice == 13) {
-        // A recovery of the ledger closes the venue.
-        closeWriters();
-        runFor(maxDelayMs);
-        storedCopies.remove(CheckpointCopy.LEDGER);
+        recoverLedger();
+        // The others are on gateways that have yet to learn of the recovery.
+        writers.stream().filter(_ -> random.nextBoolean()).forEach(Writer::reconnect);
       } else {
         writers.forEach(Writer::writePayload);
       }
       runFor(random.nextInt(random.nextBoolean() ? 100 : 2000));
+    }
+
+    void recoverLedger() {
+      String name = CheckpointCopy.LEDGER.formatName(NAME);
+      storedCopies.put(
+          CheckpointCopy.LEDGER, new Checkpoint(name, ++recoveryRound << 32, false, new byte[0]));
     }
 
     Writer startWriter() {
@@ -214,6 +238,10 @@ class ReplicatedCheckpointTest {
       } else {
         action.run();
       }
+    }
+
+    void reconnect() {
+      runIfOpen(checkpoint::rereadLedger);
     }
 
     void writePayload() {

@@ -93,7 +93,7 @@ public final class Authenticator {
     return access;
   }
 
-  /** All sessions end if {@code newAccess} is closed or has another history. */
+  /** All sessions end if {@code newAccess} differs from the current access. */
   public void replaceAccess(ClientAccess newAccess) {
     if (!newAccess.equals(access)) {
       access = newAccess;

@@ -1,6 +1,7 @@
 package com.rivanne.gateway.session;
 
 import com.rivanne.cluster.credential.Credential;
+import com.rivanne.cluster.recovery.ClientAccess;
 import com.rivanne.gateway.context.LoopContext;
 import com.rivanne.gateway.context.UnknownTokenCheck;
 import com.rivanne.gateway.limits.FairShare;
@@ -41,7 +42,7 @@ public final class SessionRegistry {
 
   private int revokedTokenCount;
   private boolean draining;
-  private long historyId;
+  private ClientAccess access;
   private Connectivity connectivity = Connectivity.NORMAL;
   private @Nullable SessionDrain degradedDrain;
 
@@ -49,7 +50,7 @@ public final class SessionRegistry {
     limits = context.limits();
     this.context = context;
     table = new SessionTable(context.cluster().getShardCount());
-    historyId = context.authenticator().getAccess().historyId();
+    access = context.authenticator().getAccess();
   }
 
   public SessionTable getTable() {
@@ -172,15 +173,16 @@ public final class SessionRegistry {
       }
     }
     usageByTokenHash.values().removeIf(CredentialUsage::isRevoked);
-    long previousHistoryId = historyId;
-    historyId = context.authenticator().getAccess().historyId();
+    // A gateway that was cut off from the ledger may see only the reopening of a closure.
+    ClientAccess previousAccess = access;
+    access = context.authenticator().getAccess();
     for (Session session : sessions) {
       if (session.isClosed()
           || closeIfRefused(session)
           || closeIfRevoked(session, session.getUsage().getCredential())) {
         continue;
       }
-      if (historyId != previousHistoryId) {
+      if (!access.equals(previousAccess)) {
         session.closeWithError(
             SessionError.Code.UNAVAILABLE, "log on again to get the current history ID");
       }
