@@ -35,3 +35,4 @@
 - [A payload read as a WAL batch header](wal-payload-as-header.md)
 - [A log with syncs of 50 ms could not follow the burst](batch-limits-a-slow-log.md)
 - [A node exited on a quota or a lack of inodes](quota-and-inodes.md)
+- [Peers that were low on space halted beside one corrupt snapshot](orphaned-entries-on-low-space.md)

@@ -207,6 +207,31 @@ class CorruptionRepairTest {
     cluster.assertReplicasConverge();
   }
 
+  @Test
+  void shouldPassTheEntriesOfACorruptSnapshotToPeersThatAreLowOnSpace() {
+    var backup = cluster.disks[1].captureImage();
+    cluster.cutPower(2);
+    cluster.commitValues(1);
+    stopAllNodes();
+    cluster.disks[0].flipBit(SNAPSHOT_PATH, 20);
+    cluster.disks[1].restoreImage(backup);
+    IntStream.range(1, 3).forEach(cluster::startNode);
+    cluster.setFreeBytes(1200, 1, 2);
+
+    cluster.startNode(0);
+
+    cluster.runUntil(
+        () -> {
+          // A node frees parts of its log, which must not restore its reserve.
+          for (MemoryDisk disk : List.of(cluster.disks[1], cluster.disks[2])) {
+            disk.setCapacityBytes(disk.getUsedBytes() + 1200);
+          }
+          return !cluster.findLeaderIds().isEmpty();
+        });
+    cluster.setFreeBytes(Integer.MAX_VALUE, 1, 2);
+    cluster.assertReplicasConverge();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".*\\.wal", ".*\\.wal|.*/snapshot"})
   void shouldKeepTheFilesWhileEveryReplicaLacksItsLog(String deletedPathPattern) {

@@ -197,8 +197,11 @@ final class HostedReplica implements ApplyScheduler.Applier {
     }
 
     // The leader sends dropped entries again, so a slow disk or state machine bounds memory.
+    // No leader is elected without orphaned entries, so they may use the reserve of space.
     if (message.isBulk()
-        && (binding.getContext().disk().isCongested() || checkBacklogFull() || isSavingSpace())) {
+        && (binding.getContext().disk().isCongested()
+            || checkBacklogFull()
+            || (message.body() instanceof Message.Append && isSavingSpace()))) {
       return;
     }
     raft.onMessage(peerId, message);
