@@ -149,3 +149,5 @@ The verdicts on keeping a promise come from reading the code's tests and the jou
 - The changes to `docs/contributors`, `docs/performance.md` and `docs/operators/commands.md`, and the bodies of the tests that are new since 0.4.0. In those tests, only removed assertions were searched for.
 - The copy of the reproduction `non_ascii_path_stops_other_cluster`.
 - The steps of `credit.pml` against the code. The `full` cases, the other models and the 16 unchanged mutants that name `SimulationTest` were not run, nor was any system test.
+- Tests that changed after `b93a0c3c`. An independent test (a model) read those of the lost snapshots and the superseded process, and found them as strict or stricter. Nobody has reviewed the stricter `ReplicatedCheckpointTest`,
+  the removal of the three `FixReconnectTest` cases with the undone `3ebf0526`, or the restorations that this review made.

@@ -58,3 +58,14 @@ A warm-up takes 16 s longer, so `up` and each node of a `restart` in an idle clu
 - That confining the compilers had weakened the warm-up. Threads are confined only after it.
 
 The collector's options, the fixed heaps and the balancer's change were not timed alone. No sampled stall began with a collection of over 60 ms.
+
+## The warm-up does not cause the stall of wide books
+
+Bursts of `wide-books` at 3M/s for 10 s, in turn, all verified. The host was disturbed in four of the six runs.
+
+| Build | Ack p99, ms | Steal, s | Refused | Compilation in the first 5 s, CPU s |
+|---|---|---|---|---|
+| `560e8555` | 8,520, 170, 2,408 | 45, 4, 43 | 1,113, 0, 0 | 4.1, 3.4, 5.5 |
+| The same without `faa3c754` | 6,881, 3,736, 6,357 | 44, 0, 21 | 0, 0, 10,083 | 11.3, 8.6, 9.0 |
+
+In the quiet run of `560e8555`, the matching loops were 90 to 99% busy, and the compilers hardly waited.
